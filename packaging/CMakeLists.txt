@@ -16,7 +16,7 @@ set(run_directory_settings RuntimeDirectory=sidewinder RuntimeDirectoryPreserve=
 install_systemd_unit(server SupplementaryGroups=disk StateDirectory=sidewinder ${run_directory_settings})
 # systemd stops units in the reverse order, so guests shut down while they still have their disks.
 set(unit_settings "Before=libvirtd.service virtqemud.service libvirt-guests.service virt-guest-shutdown.target")
-# The socket keepers must outlive the daemon.
+# The vhost-user proxies must outlive the daemon.
 install_systemd_unit(host SupplementaryGroups=kvm ${run_directory_settings} OOMScoreAdjust=-900 KillMode=process)
 
 set(CPACK_GENERATOR DEB)

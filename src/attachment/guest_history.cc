@@ -19,14 +19,7 @@ void GuestHistory::SetPeer(const std::string& host) {
   stored_.mutable_report()->clear_lost_log_sequence();
   stored_.mutable_report()->clear_is_log_open();
   stored_.mutable_report()->clear_is_log_inherited();
-  stored_.mutable_report()->clear_is_log_reset();
   Store();
-}
-
-void GuestHistory::SetPermissionObserver(std::function<void(StartPermission)> observer) {
-  permission_observer_ = std::move(observer);
-  reported_permission_ = GetStartPermission();
-  permission_observer_(reported_permission_);
 }
 
 void GuestHistory::SetOwner(bool is_owner) {
@@ -71,21 +64,16 @@ void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
     if (is_owner_) guest.clear_needs_peer_report();
     guest.set_may_be_incoming(guest.is_before_start() && peer_report.has_guest() &&
                               !stored_.peer_host().empty());
-    // The source can still drain that log, by a reset, but no migration would send its pages.
-    const auto is_lost = [&] {
-      return guest.awaited_log_sequence() != 0 && peer_report.is_log_open() &&
-             peer_report.is_log_inherited() &&
-             (is_start_blocked_ || (peer_report.is_log_reset() && is_keeper_blocked_()));
-    };
-    if (peer_report.is_log_reset() && is_lost()) guest.set_is_log_lost(true);
     // A lower sequence is from a peer that has lost its state file.
     if (!guest.has_run() && peer_report.log_sequence() >= guest.awaited_log_sequence()) {
-      const uint64_t unread_sequence = peer_report.is_log_open() && !peer_report.is_log_reset()
-                                           ? peer_report.log_sequence()
-                                           : peer_report.lost_log_sequence();
+      const uint64_t unread_sequence =
+          peer_report.is_log_open() ? peer_report.log_sequence() : peer_report.lost_log_sequence();
       guest.set_awaited_log_sequence(unread_sequence > guest.initial_log_sequence() ? unread_sequence : 0);
     }
-    if (is_lost()) guest.set_is_log_lost(true);
+    // The source can still drain that log, but this migration has ended without its pages.
+    if (is_start_blocked_ && guest.awaited_log_sequence() != 0 && peer_report.is_log_open() &&
+        peer_report.is_log_inherited())
+      guest.set_is_log_lost(true);
   }
   Store();
 }
@@ -93,7 +81,6 @@ void GuestHistory::ApplyPeerReport(const pb::GuestReport& peer_report) {
 void GuestHistory::HandleExchangeFailure(bool is_timeout) {
   is_synchronized_ = false;
   if (is_timeout && timeout_count_ < kMaxTimeoutCount) ++timeout_count_;
-  ReportPermission();
 }
 
 uint64_t GuestHistory::RecordNewGuest(uint64_t guest_id, uint64_t size) {
@@ -157,27 +144,45 @@ void GuestHistory::RecordStoppedGuest(uint64_t ring_hash) {
   PublishReport();
 }
 
-void GuestHistory::RecordLogStart(bool is_refilled) {
+void GuestHistory::RecordLogStart(bool is_refilled, uint64_t connection_id) {
   pb::GuestReport& report = *stored_.mutable_report();
   report.set_is_log_inherited(report.is_log_open() && is_refilled);
   if (report.is_log_open() && !is_refilled) report.set_lost_log_sequence(report.log_sequence());
   report.set_log_sequence(report.log_sequence() + 1);
   report.set_is_log_open(true);
-  report.clear_is_log_reset();
+  stored_.set_log_connection_id(report.is_log_inherited() ? 0 : connection_id);
   stored_.set_has_unread_log(true);
   PublishReport();
 }
 
+bool GuestHistory::ResumeLog(uint64_t connection_id) {
+  if (!report().is_log_open() || connection_id == 0 || stored_.log_connection_id() != connection_id)
+    return false;
+  stored_.mutable_report()->clear_is_log_inherited();
+  Store();
+  return true;
+}
+
+// This may precede SetPeer, so it leaves the report to the standby's next poll.
+void GuestHistory::RecordProxyLogEnd(uint64_t connection_id) {
+  if (!ResumeLog(connection_id)) return;
+  CloseLog(/*is_drained=*/true);
+  Store();
+}
+
 void GuestHistory::RecordLogEnd(bool is_drained) {
+  CloseLog(is_drained);
+  PublishReport();
+}
+
+void GuestHistory::CloseLog(bool is_drained) {
   pb::GuestReport& report = *stored_.mutable_report();
   // QEMU may have sent the last page before it reconnected.
   const bool is_lost = report.is_log_inherited() && !is_drained;
   if (is_lost) report.set_lost_log_sequence(report.log_sequence());
   stored_.set_has_unread_log(is_lost);
   report.clear_is_log_inherited();
-  report.clear_is_log_reset();
   report.set_is_log_open(false);
-  PublishReport();
 }
 
 void GuestHistory::RecordDisabledLog(uint64_t guest_id) {
@@ -188,20 +193,9 @@ void GuestHistory::RecordDisabledLog(uint64_t guest_id) {
   Store();
 }
 
-void GuestHistory::RecordLogReset() {
-  stored_.mutable_report()->set_is_log_reset(report().is_log_open());
-  PublishReport();
-}
-
 bool GuestHistory::RequiresNewQueues(uint64_t guest_id) const {
   if (!IsLatestGuest(guest_id) || !stored_.guest().is_before_start()) return false;
-  const pb::GuestReport& peer_report = stored_.peer_report();
-  // A migration that has outlasted the reset brings a device that was reset. Only a guest that has connected
-  // beside a peer has no `run_sequence`.
-  if (peer_report.is_log_reset() && stored_.guest().initial_log_sequence() < peer_report.log_sequence() &&
-      stored_.guest().run_sequence() == 0)
-    return true;
-  return stored_.has_unread_log() && (stored_.peer_host().empty() || !peer_report.has_guest());
+  return stored_.has_unread_log() && (stored_.peer_host().empty() || !stored_.peer_report().has_guest());
 }
 
 void GuestHistory::RecordLostLog() {
@@ -215,7 +209,7 @@ std::vector<uint64_t> GuestHistory::ListOutdatedGuests() const {
   const pb::StoredGuests::Guest& guest = stored_.guest();
   const bool is_paused_destination = !guest.has_run() && stored_.peer_report().stopped_ring_hash() != 0;
   if (stored_.has_guest() && !is_guest_running_ && !is_paused_destination &&
-      (guest.is_outdated() || (is_owner_ && guest.needs_peer_report())))
+      (guest.is_outdated() || guest.needs_peer_report()))
     guest_ids.push_back(guest.id());
   return guest_ids;
 }
@@ -236,20 +230,12 @@ void GuestHistory::AddReplacedGuest(uint64_t guest_id) {
 }
 
 bool GuestHistory::MayStart(uint64_t guest_id) const {
-  return !IsLatestGuest(guest_id) || GetStartPermission() != StartPermission::kDenied;
+  const bool may_miss_report = stored_.guest().may_be_incoming() && timeout_count_ >= kMaxTimeoutCount;
+  return !IsLatestGuest(guest_id) || (!LacksLog() && !may_miss_report);
 }
 
-GuestHistory::StartPermission GuestHistory::GetStartPermission() const {
-  if (stored_.guest().awaited_log_sequence() != 0 || stored_.guest().is_log_lost())
-    return StartPermission::kDenied;
-  if (!stored_.guest().may_be_incoming()) return StartPermission::kGranted;
-  return timeout_count_ < kMaxTimeoutCount ? StartPermission::kProvisional : StartPermission::kDenied;
-}
-
-void GuestHistory::ReportPermission() {
-  if (reported_permission_ == GetStartPermission()) return;
-  reported_permission_ = GetStartPermission();
-  permission_observer_(reported_permission_);
+bool GuestHistory::LacksLog() const {
+  return stored_.guest().awaited_log_sequence() != 0 || stored_.guest().is_log_lost();
 }
 
 bool GuestHistory::MayReplay(uint64_t guest_id, uint64_t ring_hash) {
@@ -264,10 +250,7 @@ bool GuestHistory::MayReplay(uint64_t guest_id, uint64_t ring_hash) {
   return !stored_.guest().is_outdated();
 }
 
-void GuestHistory::Store() {
-  state_file_.StoreGuests(stored_);
-  ReportPermission();
-}
+void GuestHistory::Store() { state_file_.StoreGuests(stored_); }
 
 void GuestHistory::PublishReport() {
   Store();

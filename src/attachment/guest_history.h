@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "attachment/client_state_file.h"
@@ -14,13 +13,6 @@ namespace sidewinder {
 // destination that has not run yet does if its rings are those that the source stopped with.
 class GuestHistory final : public GuestTracker {
  public:
-  // Whether the latest client may start its device.
-  enum class StartPermission {
-    kGranted,
-    kProvisional,  // It ends with this daemon, since the peer could then lose a dirty log unnoticed.
-    kDenied,
-  };
-
   // `handle_report_change` runs when the peer should get a new report.
   GuestHistory(EventLoop& loop, ClientStateFile& state_file, Task handle_report_change,
                ProcessRevoker revoke_process)
@@ -33,10 +25,6 @@ class GuestHistory final : public GuestTracker {
   }
 
   void SetPeer(const std::string& host);
-  // `observer` runs now, and after each change.
-  void SetPermissionObserver(std::function<void(StartPermission)> observer);
-  // `probe` returns whether a socket keeper withholds the start of a device.
-  void SetKeeperProbe(std::function<bool()> probe) { is_keeper_blocked_ = std::move(probe); }
   void SetOwner(bool is_owner);
   // `write_sequence` is the highest that the in-sync replicas had when this host opened them.
   void RecordOpenedVolume(uint64_t write_sequence);
@@ -52,6 +40,8 @@ class GuestHistory final : public GuestTracker {
   std::vector<uint64_t> ListOutdatedGuests() const;
   void AddOutdatedGuest(uint64_t guest_id);
 
+  // True if the latest client has not started, and only this attachment can tell whether it may.
+  bool HasUnverifiedGuest() const { return LacksLog() || stored_.guest().may_be_incoming(); }
   uint64_t GetLatestGuestId() const { return stored_.guest().id(); }
   bool IsLatestGuest(uint64_t guest_id) const {
     return stored_.has_guest() && stored_.guest().id() == guest_id;
@@ -63,10 +53,11 @@ class GuestHistory final : public GuestTracker {
   void RecordQueueStart(uint64_t guest_id) override;
   void RecordRunningGuest(uint64_t guest_id) override;
   void RecordStoppedGuest(uint64_t ring_hash) override;
-  void RecordLogStart(bool is_refilled) override;
+  void RecordLogStart(bool is_refilled, uint64_t connection_id) override;
+  bool ResumeLog(uint64_t connection_id) override;
+  void RecordProxyLogEnd(uint64_t connection_id) override;
   void RecordLogEnd(bool is_drained) override;
   void RecordDisabledLog(uint64_t guest_id) override;
-  void RecordLogReset() override;
   bool RequiresNewQueues(uint64_t guest_id) const override;
   void RecordLostLog() override;
   bool MayStart(uint64_t guest_id) const override;
@@ -77,8 +68,8 @@ class GuestHistory final : public GuestTracker {
   // A daemon that is down refuses calls and writes no guest memory. One that is stopping can cause a timeout.
   static constexpr int kMaxTimeoutCount = 2;
 
-  StartPermission GetStartPermission() const;
-  void ReportPermission();
+  bool LacksLog() const;
+  void CloseLog(bool is_drained);
   uint64_t GetAssignmentSequence() const { return state_file_.content().assignment().sequence(); }
   // From now on, a write of the peer makes the guest outdated. `needs_run_id` unless this host is the owner.
   void ResetGuest(uint64_t guest_id, bool needs_run_id);
@@ -91,9 +82,6 @@ class GuestHistory final : public GuestTracker {
   pb::StoredGuests stored_;
   Task handle_report_change_;
   ProcessRevoker revoke_process_;
-  std::function<void(StartPermission)> permission_observer_ = [](StartPermission) {};
-  std::function<bool()> is_keeper_blocked_ = [] { return false; };
-  StartPermission reported_permission_ = StartPermission::kGranted;
   int timeout_count_ = kMaxTimeoutCount;  // Since the peer's last report. At the limit, one may be missing.
   bool is_owner_ = false;
   bool is_synchronized_ = false;

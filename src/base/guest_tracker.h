@@ -22,14 +22,17 @@ class GuestTracker {
   virtual void RecordStoppedGuest(uint64_t /*ring_hash*/) {}
 
   // The dirty log has its first entry. With `is_refilled`, it has also marked every page.
-  virtual void RecordLogStart(bool /*is_refilled*/) {}
-  // With `is_drained`, QEMU has read the log, or does so now that the queues are drained. Otherwise it has
-  // disabled the log or exited. Not called for a connection that this side ends.
+  // `connection_id` is 0 unless the connection has a proxy.
+  virtual void RecordLogStart(bool /*is_refilled*/, uint64_t /*connection_id*/) {}
+  // The connection has outlived a daemon. Returns true if the open log is its own, and has lost no entry.
+  virtual bool ResumeLog(uint64_t /*connection_id*/) { return false; }
+  // QEMU has read or disabled the log of that connection, while its proxy had no daemon.
+  virtual void RecordProxyLogEnd(uint64_t /*connection_id*/) {}
+  // With `is_drained`, QEMU reads the log now that the queues are drained, and sends its pages. Otherwise it
+  // may not. Not called for a connection that this side ends.
   virtual void RecordLogEnd(bool /*is_drained*/) {}
   // The process starts the device without a dirty log, or disables the log.
   virtual void RecordDisabledLog(uint64_t /*guest_id*/) {}
-  // A reset of the device has drained a refilled log. The migration may have ended before it.
-  virtual void RecordLogReset() {}
   // Precedes the first RecordQueueStart. True if the VM may lack the results of completed requests, unless it
   // has booted or reset the device. RecordLostLog must follow if a queue is not new.
   virtual bool RequiresNewQueues(uint64_t /*guest_id*/) const { return false; }

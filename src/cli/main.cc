@@ -7,7 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/completion.h"
 #include "controller/run_controller.h"
-#include "frontend/vhost_user/socket_keeper.h"
+#include "frontend/vhost_user/proxy_process.h"
 #include "host/run_host.h"
 #include "server/run_server.h"
 #include "service/daemon.h"
@@ -72,8 +72,8 @@ Command DefineRootCommand() {
 }  // namespace sidewinder
 
 int main(int argc, char** argv) {
-  if (argc == 4 && std::string_view(argv[0]) == sidewinder::vhost_user::SocketKeeper::kProgramName) {
-    sidewinder::vhost_user::RunSocketKeeper(argv[1], argv[2], argv[3]);
+  if (argc == 3 && std::string_view(argv[0]) == sidewinder::vhost_user::kProxyProgramName) {
+    sidewinder::vhost_user::RunProxyProcess(argv[1], argv[2]);
     std::_Exit(0);
   }
   // gRPC then calls getaddrinfo, as the data path does. Its own resolver doubles the wait for each lost

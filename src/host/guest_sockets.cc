@@ -10,7 +10,6 @@
 #include <sstream>
 
 #include "base/status_macros.h"
-#include "frontend/vhost_user/socket_keeper.h"
 #include "host/private_directory.h"
 #include "protocol/disk_serial.h"
 #include "service/files.h"
@@ -32,16 +31,6 @@ std::optional<std::string> ReadFinalInput(int descriptor) {
   return input;
 }
 
-// See SocketKeeper.
-std::function<void(GuestHistory::StartPermission)> MakeBlockFileUpdater(const std::filesystem::path& path) {
-  using enum GuestHistory::StartPermission;
-  return [path, lock = std::make_shared<FileDescriptor>()](GuestHistory::StartPermission permission) {
-    permission == kGranted ? unlink(path.c_str())
-                           : close(open(path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600));
-    *lock = permission == kProvisional ? vhost_user::KeeperLock{path}.Acquire() : FileDescriptor();
-  };
-}
-
 }  // namespace
 
 GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config,
@@ -52,8 +41,8 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
       nbd_path_(GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".nbd")),
       vhost_user_path_(
           GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".vhost")),
-      block_path_(GetVolumeFilePath(run_directory, attachment.assignment().layout().volume_id(), ".blocked")),
-      outdated_path_(std::filesystem::path(block_path_).replace_extension(".outdated")),
+      run_path_prefix_(GetVolumeFilePath(run_directory, attachment.assignment().layout().volume_id(), "")),
+      outdated_path_(run_path_prefix_.string() + ".outdated"),
       clients_(run_directory, attachment.assignment().layout().volume_id()),
       write_fence_(loop, attachment, clients_),
       nbd_server_(loop, attachment.assignment().layout().name(), write_fence_) {
@@ -92,21 +81,13 @@ absl::Status GuestSockets::Listen() {
                         });
           },
       .has_held_write = [this] { return attachment_.router().HasWriteAwaitingHandover(); },
-      .keeper_key = assignment.layout().volume_id(),
+      .proxy_path_prefix = run_path_prefix_,
+      .proxy_lock_key = assignment.layout().volume_id(),
       .list_lost_guests = [this] { return clients_.ListLostProcesses(); },
-      .keeper_block_path = block_path_,
       .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
                       VhostUserExport::Listen(loop_, vhost_user_path_, write_fence_, options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));
-  // The file is left from a guest that may be incoming. If it ran without its disk, its source would be
-  // killed.
-  if (access(block_path_.c_str(), F_OK) == 0) {
-    for (const uint64_t guest_id : clients_.ListRevokedProcesses()) vhost_user_export->BlockKeeper(guest_id);
-  }
-  attachment_.router().guest_history().SetKeeperProbe(
-      [lock = vhost_user::MakeBlockedLock(block_path_)] { return lock.IsHeld(); });
-  attachment_.router().guest_history().SetPermissionObserver(MakeBlockFileUpdater(block_path_));
   nbd_listener_ = std::move(nbd_listener);
   vhost_user_export_ = std::move(vhost_user_export);
   return absl::OkStatus();
@@ -114,12 +95,10 @@ absl::Status GuestSockets::Listen() {
 
 void GuestSockets::Close() {
   CloseDroppedConnections();
-  if (IsListening() && !vhost_user_export_->IsConnected()) unlink(block_path_.c_str());
-  // The next attachment knows nothing of this guest's migration.
-  const GuestHistory& history = attachment_.router().guest_history();
-  if (IsListening() && vhost_user_export_->IsConnected() && !history.MayStart(history.GetLatestGuestId()))
-    vhost_user_export_->BlockKeeper(history.GetLatestGuestId());
   clients_.RetainConnections();
+  // The next attachment knows nothing of this guest's migration. Once revoked, its proxy never starts it.
+  const GuestHistory& history = attachment_.router().guest_history();
+  if (IsListening() && history.HasUnverifiedGuest()) clients_.RevokeProcess(history.GetLatestGuestId());
   if (IsListening()) StoreOutdatedClients();
   admission_scope_.Reset();
   waiting_client_count_ = 0;

@@ -68,7 +68,7 @@ class GuestSockets {
   Attachment& attachment_;
   const std::filesystem::path nbd_path_;
   const std::filesystem::path vhost_user_path_;
-  const std::filesystem::path block_path_;     // See SocketKeeper.
+  const std::filesystem::path run_path_prefix_;
   const std::filesystem::path outdated_path_;  // Lists the outdated guests between two attachments.
   ClientRegistry clients_;
   WriteFence write_fence_;

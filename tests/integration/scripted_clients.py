@@ -2,12 +2,16 @@
 
 import copy
 import json
+import os
+import signal
 import socket
 import struct
 import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from harness import wait_until
 
@@ -29,6 +33,42 @@ def attach_with_standby(cluster, name="vol0", owner="host0"):
 def restart_node(cluster, name):
     cluster.run("cluster", "stop", name)
     cluster.run("cluster", "start", name)
+
+
+def list_proxy_ids(cluster, host="host0"):
+    """Returns the process ids of the vhost-user proxies that any daemon of `host` has started."""
+    prefix = f"sidewinder-vhost-proxy\0{cluster.directory / host}/".encode()
+    process_ids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if (path / "cmdline").read_bytes().startswith(prefix):
+                process_ids.append(int(path.name))
+    return process_ids
+
+
+def kill_proxies(cluster, host="host0"):
+    process_ids = list_proxy_ids(cluster, host)
+    assert process_ids, f"host={host} has no proxy"
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: not set(process_ids) & set(list_proxy_ids(cluster, host)), "the proxies have exited")
+
+
+@contextmanager
+def pause_proxy(cluster, host="host0"):
+    """Keeps the only proxy of `host` from reconnecting."""
+    (process_id,) = list_proxy_ids(cluster, host)
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+def stop_host_and_proxies(cluster, host="host0", action="stop"):
+    """Ends the vhost-user connections of `host`, as the end of a container does."""
+    cluster.run("cluster", action, host)
+    kill_proxies(cluster, host)
 
 
 def measure_wait(request):

@@ -10,8 +10,9 @@ import time
 
 import pytest
 
-from case_helpers import known_bug, wait_for_promise
+from case_helpers import wait_for_promise
 from harness import connect_nbd, wait_until
+from scripted_clients import kill_proxies
 
 DOMAIN_XML = """<domain type='qemu'><name>guest</name><memory unit='MiB'>256</memory>
 <memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>
@@ -58,8 +59,7 @@ def test_default_xml_reconnects_on_debian_libvirt(cluster, run_virsh):
     assert f"path={attachment['vhost_user_socket_path']},reconnect=1" in qemu_command
 
 
-@pytest.mark.parametrize("is_restored", [
-    True, pytest.param(False, marks=known_bug("libvirt 9.0 hot-plugs a socket with reconnect=0"))])
+@pytest.mark.parametrize("is_restored", [True, False])
 def test_hot_plugged_disk_reconnects(cluster, exit_stack, libvirt_directory, run_virsh, is_restored):
     def link_socket():
         """Makes the socket accessible to libvirt's user."""
@@ -86,11 +86,14 @@ def test_hot_plugged_disk_reconnects(cluster, exit_stack, libvirt_directory, run
     run_virsh("reset", "guest")  # The firmware starts the device.
     time.sleep(3)
     cluster.run("cluster", "stop", "host0")
-    wait_until(lambda: not is_connected(), "QEMU is disconnected")
+    if is_restored:  # Only this QEMU has the option to reconnect.
+        kill_proxies(cluster)
+        wait_until(lambda: not is_connected(), "QEMU is disconnected")
     cluster.run("cluster", "start", "host0")
     cluster.wait_until_healthy()
     link_socket()
-    wait_for_promise(is_connected, "QEMU reconnects", timeout=30 if is_restored else 4)
+    wait_for_promise(is_connected, "QEMU is connected", timeout=30 if is_restored else 4)
+    wait_for_promise(lambda: cluster.get_volume("vol0")["attachment"]["has_client"], "the host serves it", 10)
 
 
 def test_guest_config_repeats_output_of_attach(start_cluster):

@@ -10,6 +10,7 @@ import pytest
 
 from harness import LOAD_EXECUTABLE, connect_nbd, read_back, wait_until
 from harness.reference_scenario import get_vhost_user_sockets
+from scripted_clients import stop_host_and_proxies
 
 IMAGE_SIZE = 2 << 20
 
@@ -138,7 +139,7 @@ def test_vhost_user_load_resends_after_host_restart(cluster, start_load, tmp_pat
     load = start_load(get_vhost_user_sockets(cluster, volumes), interface="vhost-user", closed_loop=True,
                       zero_fraction=0.1, state_file=tmp_path / "state")
     load.wait_for_writes(1000)
-    cluster.run("cluster", "kill", "host0")
+    stop_host_and_proxies(cluster, action="kill")
     cluster.run("cluster", "start", "host0")
     load.wait_for_writes(1000)
     load.read_back()

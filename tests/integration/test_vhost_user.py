@@ -9,6 +9,7 @@ import pytest
 
 from harness import BUILD_DIRECTORY, build_vhost_user_arguments, connect_nbd, wait_until
 from harness.debian_programs import unpack_qemu
+from scripted_clients import kill_proxies
 
 DRIVER_EXECUTABLE = BUILD_DIRECTORY / "bin/sidewinder-vhost-driver"
 WRITER_COUNT = 4
@@ -128,7 +129,8 @@ def test_live_migration(start_cluster, start_guest):
     stop_and_check_writers(destination, standby["nbd_uri"])
 
 
-def test_migration_while_source_daemon_is_down(start_cluster, start_guest):
+@pytest.mark.parametrize("kills_proxy", [False, True])
+def test_migration_while_source_daemon_is_down(start_cluster, start_guest, kills_proxy):
     cluster = start_cluster(servers=2, hosts=2)
     # The source QEMU reconnects through this link, so the test decides when.
     attachment = attach_new_volume(cluster)
@@ -146,6 +148,8 @@ def test_migration_while_source_daemon_is_down(start_cluster, start_guest):
     source.run("cat /sys/block/vda/serial")  # This request completes before the earlier ones.
     cluster.run("cluster", "kill", "host0")
     socket_link.unlink()
+    if kills_proxy:
+        kill_proxies(cluster)
     cluster.run("cluster", "resume", "server0", "server1")
 
     arguments = build_vhost_user_arguments(standby["vhost_user_socket_path"])

@@ -41,9 +41,13 @@ void GuestBuffer::CopyTo(std::span<uint8_t> output) {
     position = std::ranges::copy(TakeFront(output.end() - position).bytes, position).out;
 }
 
+absl::Status GuestMemory::CheckRegionCount(uint64_t region_count) {
+  if (region_count <= kMaxRegionCount) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format("region_count={} is the maximum", kMaxRegionCount));
+}
+
 absl::Status GuestMemory::AddRegion(const MemoryRegion& region, const FileDescriptor& file) {
-  if (regions_.size() == kMaxRegionCount)
-    return absl::ResourceExhaustedError(fmt::format("region_count={} is the maximum", kMaxRegionCount));
+  SW_RETURN_IF_ERROR(CheckRegionCount(regions_.size() + 1));
   SW_ASSIGN_OR_RETURN(SharedMapping mapping,
                       MapFileRegion(file, {.size = region.size, .offset = region.file_offset}));
   regions_.emplace_back(region, std::move(mapping));
@@ -51,10 +55,8 @@ absl::Status GuestMemory::AddRegion(const MemoryRegion& region, const FileDescri
 }
 
 absl::Status GuestMemory::RemoveRegion(const MemoryRegion& region) {
-  const size_t removed_count = std::erase_if(regions_, [&](const auto& entry) {
-    return entry.first.guest_address == region.guest_address && entry.first.size == region.size &&
-           entry.first.frontend_address == region.frontend_address;
-  });
+  const size_t removed_count =
+      std::erase_if(regions_, [&](const auto& entry) { return entry.first.HasSameRange(region); });
   if (removed_count > 0) return absl::OkStatus();
   return absl::NotFoundError(
       fmt::format("no region has guest_address={:#x} and size={}", region.guest_address, region.size));
@@ -100,21 +102,10 @@ bool GuestMemory::HasFaulted() const {
   return std::ranges::any_of(regions_, [](const auto& region) { return region.second.owner->HasFaulted(); });
 }
 
-uint64_t DirtyLog::GetEndPage(ByteRange guest_range) const {
-  return std::min((guest_range.end() - 1) / kPageSize + 1, bitmap_.bytes.size() * 8);
-}
-
-bool DirtyLog::HasUnreadPage(ByteRange guest_range) const {
-  for (uint64_t page = guest_range.offset / kPageSize; page < GetEndPage(guest_range); ++page) {
-    if ((std::atomic_ref(bitmap_.bytes[page / 8]).load() >> (page % 8) & 1) != 0) return true;
-  }
-  return false;
-}
-
 void DirtyLog::AddRange(ByteRange guest_range) const {
   if (!is_enabled_) return;
-  observer_(guest_range);
-  const uint64_t end_page = GetEndPage(guest_range);
+  observer_();
+  const uint64_t end_page = std::min((guest_range.end() - 1) / kPageSize + 1, bitmap_.bytes.size() * 8);
   for (uint64_t page = guest_range.offset / kPageSize; page < end_page; ++page)
     std::atomic_ref(bitmap_.bytes[page / 8]).fetch_or(1 << (page % 8));
 }

@@ -38,6 +38,7 @@ class GuestMemory {
  public:
   static constexpr uint64_t kMaxRegionCount = 512;  // The most that QEMU uses.
 
+  static absl::Status CheckRegionCount(uint64_t region_count);
   absl::Status AddRegion(const MemoryRegion& region, const FileDescriptor& file);
   // Ignores `region.file_offset`. Copies of this object keep the region mapped.
   absl::Status RemoveRegion(const MemoryRegion& region);
@@ -58,23 +59,19 @@ class GuestMemory {
 // The bitmap in which a back end reports the guest pages that it has written during a live migration.
 class DirtyLog {
  public:
+  static constexpr uint64_t kPageSize = 4096;  // Fixed by the protocol.
+
   void SetBitmap(SharedMapping bitmap) { bitmap_ = std::move(bitmap); }
   // `observer` runs in each AddRange while the log is enabled.
-  void SetObserver(std::function<void(ByteRange)> observer) { observer_ = std::move(observer); }
+  void SetObserver(std::function<void()> observer) { observer_ = std::move(observer); }
   void SetEnabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
   // Must follow the write. Ignores the pages that the bitmap does not cover.
   void AddRange(ByteRange guest_range) const;
-  // The front end clears the bits that it reads.
-  bool HasUnreadPage(ByteRange guest_range) const;
 
  private:
-  static constexpr uint64_t kPageSize = 4096;  // Fixed by the protocol.
-
-  uint64_t GetEndPage(ByteRange guest_range) const;
-
   SharedMapping bitmap_;
-  std::function<void(ByteRange)> observer_ = [](ByteRange) {};
+  std::function<void()> observer_ = [] {};
   bool is_enabled_ = false;
 };
 

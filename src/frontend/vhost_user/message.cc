@@ -1,6 +1,7 @@
 #include "frontend/vhost_user/message.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "base/check.h"
@@ -10,7 +11,6 @@
 namespace sidewinder::vhost_user {
 namespace {
 
-constexpr size_t kMaxPayloadSize = 512;
 constexpr size_t kMaxDescriptorCount = kMaxMemoryRegionCount;
 
 struct alignas(cmsghdr) ControlBuffer {
@@ -24,6 +24,23 @@ absl::StatusOr<FileDescriptor> Message::TakeDescriptor() {
   FileDescriptor descriptor = std::move(descriptors.front());
   descriptors.erase(descriptors.begin());
   return descriptor;
+}
+
+std::vector<int> Message::ListDescriptors() const {
+  std::vector<int> numbers;
+  for (const FileDescriptor& descriptor : descriptors) numbers.push_back(descriptor.get());
+  return numbers;
+}
+
+absl::Status AddMessageType(MessageType type, const absl::Status& status) {
+  if (status.ok()) return status;
+  return {status.code(),
+          fmt::format("message type={}: {}", static_cast<uint32_t>(type), std::string(status.message()))};
+}
+
+bool HasEvent(const FileDescriptor& socket, int16_t events, Duration timeout) {
+  pollfd request{.fd = socket.get(), .events = events};
+  return poll(&request, 1, static_cast<int>(timeout / 1ms)) > 0;
 }
 
 absl::Status SendMessage(const FileDescriptor& socket, MessageType type, uint32_t flags,

@@ -6,23 +6,33 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "base/types.h"
 #include "frontend/vhost_user/vhost_user_protocol.h"
 #include "runtime/file_descriptor.h"
 
 namespace sidewinder::vhost_user {
 
+inline constexpr size_t kMaxPayloadSize = 512;
+
 struct Message {
-  // Both remove the next value from the message, and fail if there is none.
+  // Returns the next value, and fails if there is none.
   template <typename Value>
-  absl::StatusOr<Value> TakeValue() {
+  absl::StatusOr<Value> PeekValue() const {
     if (payload.size() < sizeof(Value)) return absl::InvalidArgumentError("the payload is too short");
     Value value;
     std::memcpy(&value, payload.data(), sizeof(value));
-    payload.erase(0, sizeof(value));
+    return value;
+  }
+  // Both also remove the value from the message.
+  template <typename Value>
+  absl::StatusOr<Value> TakeValue() {
+    absl::StatusOr<Value> value = PeekValue<Value>();
+    payload.erase(0, sizeof(Value));
     return value;
   }
   absl::StatusOr<FileDescriptor> TakeDescriptor();
+  std::vector<int> ListDescriptors() const;
 
   MessageType type{};
   std::string payload;
@@ -34,6 +44,12 @@ template <typename Value>
 std::string EncodeValue(const Value& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
 }
+
+// Returns `status`, with `type` in its text if it is an error.
+absl::Status AddMessageType(MessageType type, const absl::Status& status);
+
+// Returns whether `socket` has one of the poll(2) `events`, or an error, within `timeout`.
+bool HasEvent(const FileDescriptor& socket, int16_t events, Duration timeout = 0ns);
 
 // Never blocks. Fails if the socket is full, which only a peer that has stopped reading can cause.
 absl::Status SendMessage(const FileDescriptor& socket, MessageType type, uint32_t flags,

@@ -5,27 +5,10 @@
 
 #include "base/status_macros.h"
 #include "frontend/vhost_user/event_descriptor.h"
+#include "frontend/vhost_user/proxy_protocol.h"
+#include "frontend/vhost_user/stateless_replies.h"
 
 namespace sidewinder::vhost_user {
-namespace {
-
-constexpr uint64_t kFeatures = VirtioBlockDevice::kFeatures | 1ULL << VIRTIO_F_VERSION_1 |
-                               1ULL << VIRTIO_RING_F_INDIRECT_DESC | 1ULL << VIRTIO_RING_F_EVENT_IDX |
-                               kLogAllFeature | kProtocolFeaturesFeature;
-constexpr uint64_t kProtocolFeatures = kMultiQueueProtocolFeature | kLogProtocolFeature |
-                                       kBackendSocketProtocolFeature | kConfigProtocolFeature |
-                                       kInflightProtocolFeature | kReplyAckProtocolFeature |
-                                       kMemorySlotsProtocolFeature;
-
-absl::StatusOr<uint64_t> GetInflightRegionSize(const InflightRegion& region) {
-  if (region.queue_count > VirtioBlockDevice::kMaxQueueCount || region.queue_size > Virtqueue::kMaxSize) {
-    return absl::InvalidArgumentError(
-        fmt::format("queue_count={} or queue_size={} is too large", region.queue_count, region.queue_size));
-  }
-  return region.queue_count * InflightLog::GetSizePerQueue(region.queue_size);
-}
-
-}  // namespace
 
 Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker, uint64_t guest_id,
                  FileDescriptor socket, std::string name, Task close_callback)
@@ -35,16 +18,18 @@ Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& 
       socket_(std::move(socket)),
       name_(std::move(name)),
       close_callback_(std::move(close_callback)),
-      watcher_(loop, socket_.get(), Readiness::kReadable, [this] { HandleInput(); }),
       start_timer_(loop),
-      log_timer_(loop),
       guest_{.id = guest_id} {
-  guest_.dirty_log.SetObserver(std::bind_front(&Session::HandleLoggedWrite, this));
-  watcher_.SetEnabled(true);
+  guest_.dirty_log.SetObserver([this] { HandleLoggedWrite(); });
+  WatchSocket();
+}
+
+void Session::WatchSocket() {
+  watcher_.emplace(loop_, GetMessageSocket().get(), Readiness::kReadable, [this] { HandleInput(); });
+  watcher_->SetEnabled(true);
 }
 
 Session::~Session() {
-  CloseLogIfRead();
   // A QEMU that exits has either read the log or not completed its migration.
   if (is_log_open_ && HasPeerClosed()) CloseLog(/*is_drained=*/false);
 }
@@ -67,10 +52,7 @@ void Session::ReportSizeChange() {
     SendMessage(backend_socket_, MessageType::kBackendConfigChange, 0, "").IgnoreError();
 }
 
-bool Session::HasPeerClosed() const {
-  pollfd request{.fd = socket_.get(), .events = POLLRDHUP};
-  return poll(&request, 1, 0) > 0;
-}
+bool Session::HasPeerClosed() const { return HasEvent(*frontend_socket_, POLLRDHUP); }
 
 bool Session::HasStartedQueue() const {
   return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.server.has_value(); });
@@ -82,87 +64,55 @@ bool Session::MayGuestBeStopped() const {
   });
 }
 
-void Session::HandleLoggedWrite(ByteRange guest_range) {
-  if (is_log_open_ && watched_ranges_.IsEmpty()) return;
-  if (MayGuestBeStopped()) {
-    // The source of a completed migration also reconnects with a log, which QEMU never reads.
-    if (std::ranges::none_of(queues_, [](const auto& entry) {
-          return entry.second.server && entry.second.server->HasTakenRequest();
-        }))
-      return;
-    WatchLoggedRange(guest_range);
-  } else {
-    watched_ranges_ = {};
-  }
-  if (!std::exchange(is_log_open_, true)) tracker_.RecordLogStart(is_log_refilled_);
-}
-
-void Session::WatchLoggedRange(ByteRange guest_range) {
-  watched_ranges_.Add(guest_range);
-  if (!log_timer_.IsPending()) log_timer_.Start(0ns, [this] { CloseLogIfRead(); });
-}
-
-void Session::CloseLogIfRead() {
-  constexpr Duration kPollInterval = 20ms;
-  if (watched_ranges_.IsEmpty()) return;
-  if (std::ranges::any_of(watched_ranges_.GetRuns(),
-                          std::bind_front(&DirtyLog::HasUnreadPage, &guest_.dirty_log)))
-    return log_timer_.Start(kPollInterval, [this] { CloseLogIfRead(); });
-  CloseLog(/*is_drained=*/true);
+void Session::HandleLoggedWrite() {
+  if (is_log_open_ && has_guest_run_with_log_) return;
+  has_guest_run_with_log_ = !MayGuestBeStopped();
+  // The source of a completed migration also reconnects with a log, which QEMU never reads.
+  if (!has_guest_run_with_log_ && std::ranges::none_of(queues_, [](const auto& entry) {
+        return entry.second.server && entry.second.server->HasTakenRequest();
+      }))
+    return;
+  if (!std::exchange(is_log_open_, true)) tracker_.RecordLogStart(is_log_refilled_, connection_id_);
 }
 
 void Session::CloseLog(bool is_drained) {
   // A drained refill also replaces the log of a lost connection.
   if (is_log_open_ || (is_log_refilled_ && is_drained)) tracker_.RecordLogEnd(is_drained);
-  is_log_open_ = is_log_refilled_ = false;
-  watched_ranges_ = {};
+  is_log_open_ = is_log_refilled_ = has_guest_run_with_log_ = false;
 }
 
-void Session::CloseLogUnlessReset() {
-  watched_ranges_ = {};
+void Session::CloseLogAfterResetProbe() {
   // QEMU sends the region again at each start.
   inflight_region_ = {};
   inflight_mapping_ = {};
-  if (!reset_probe_) return;
-  reset_probe_->CheckForReset(backend_socket_, [this](bool is_reset) {
-    if (!is_reset) return CloseLog(/*is_drained=*/true);
-    is_log_open_ = false;
-    tracker_.RecordLogReset();
-  });
-}
-
-void Session::UpdateSocketKeeper() {
-  // Only QEMU opens a back-end socket. Its initialization ends with the queues' descriptors.
-  if (keeper_lock_ && !keeper_ && backend_socket_.IsOpen() && !queues_.empty())
-    keeper_.emplace(socket_, *keeper_lock_, block_path_);
-  if (keeper_) keeper_->SetDeviceStopped(is_stopping_ || !HasStartedQueue(), draining_queue_index_);
+  if (reset_probe_)
+    reset_probe_->CheckForReset(backend_socket_,
+                                [this](bool is_reset) { CloseLog(/*is_drained=*/!is_reset); });
 }
 
 void Session::HandleInput() {
-  if (keeper_) keeper_->SetDeviceStopped(false);
-  absl::StatusOr<std::optional<Message>> message = reader_.ReadMessage(socket_);
-  if (!message.ok()) return Close(message.status());
+  absl::StatusOr<std::optional<Message>> message = reader_.ReadMessage(GetMessageSocket());
+  if (!message.ok()) return HandleEndOfInput(message.status());
   if (!message->has_value()) return;
   has_replied_ = false;
   absl::Status status = HandleMessage(**message);
   if ((*message)->needs_reply && !has_replied_ && !draining_queue_index_)
     status.Update(SendReply((*message)->type, EncodeValue<uint64_t>(status.ok() ? 0 : 1)));
-  if (status.ok()) return UpdateSocketKeeper();
-  Close(
-      absl::Status(status.code(), fmt::format("message type={}: {}", static_cast<uint32_t>((*message)->type),
-                                              std::string(status.message()))));
+  if (!status.ok()) Close(AddMessageType((*message)->type, status));
+}
+
+void Session::HandleEndOfInput(const absl::Status& reason) {
+  if (!std::exchange(is_proxy_idle_, false) || HasPeerClosed()) return Close(reason);
+  spdlog::warn("{} has lost its proxy, so its connection will end with this daemon", name_);
+  is_proxy_lost_ = true;
+  WatchSocket();
 }
 
 absl::Status Session::HandleMessage(Message& message) {
   if (draining_queue_index_)
     return absl::FailedPreconditionError("the previous message has not been answered");
+  if (const auto payload = GetCapabilityReply(message.type)) return SendReply(message.type, *payload);
   switch (message.type) {
-    case MessageType::kGetFeatures:
-      return SendReply(message.type, EncodeValue(kFeatures));
-    case MessageType::kGetProtocolFeatures:
-      return SendReply(message.type, EncodeValue(kProtocolFeatures));
-    case MessageType::kGetQueueCount:
-      return SendReply(message.type, EncodeValue<uint64_t>(VirtioBlockDevice::kMaxQueueCount));
     case MessageType::kSetOwner:
       // A new device on the same connection adds all regions again, and removes none of its predecessor's.
       guest_.memory = std::make_shared<GuestMemory>();
@@ -175,8 +125,6 @@ absl::Status Session::HandleMessage(Message& message) {
       return SetFeatures(message);
     case MessageType::kSetMemoryTable:
       return SetMemoryTable(message);
-    case MessageType::kGetMaxMemorySlots:
-      return SendReply(message.type, EncodeValue(GuestMemory::kMaxRegionCount));
     case MessageType::kAddMemoryRegion:
     case MessageType::kRemoveMemoryRegion:
       return ChangeMemoryRegion(message);
@@ -199,12 +147,46 @@ absl::Status Session::HandleMessage(Message& message) {
     }
     case MessageType::kGetConfig:
       return SendConfig(message);
-    case MessageType::kGetInflightRegion:
-      return SendInflightRegion(message);
+    case MessageType::kGetInflightRegion: {
+      SW_ASSIGN_OR_RETURN(const Message reply, CreateInflightRegionReply(message));
+      return SendReply(reply.type, reply.payload, reply.ListDescriptors());
+    }
     case MessageType::kSetInflightRegion:
       return SetInflightRegion(message);
+    default:
+      return HandleProxyMessage(message);
   }
-  return absl::UnimplementedError("not supported");
+}
+
+absl::Status Session::HandleProxyMessage(Message& message) {
+  if (&GetMessageSocket() == frontend_socket_) return absl::UnimplementedError("not supported");
+  switch (message.type) {
+    case MessageType::kProxyState:
+      return ResumeConnection(message);
+    case MessageType::kProxyStop:
+      tracker_.RecordStoppedGuest(guest_.ring_hash);
+      return absl::OkStatus();
+    case MessageType::kProxyBusy:
+    case MessageType::kProxyIdle:
+      is_proxy_idle_ = message.type == MessageType::kProxyIdle;
+      return absl::OkStatus();
+    case MessageType::kProxyError:
+      return absl::InvalidArgumentError(message.payload);
+    default:
+      return absl::UnimplementedError("not supported");
+  }
+}
+
+absl::Status Session::ResumeConnection(Message& message) {
+  SW_ASSIGN_OR_RETURN(const auto state, message.TakeValue<ProxyState>());
+  connection_id_ = state.connection_id;
+  is_reconnect_ = state.is_first_connection == 0;
+  is_run_state_known_ = state.is_run_state_known != 0;
+  has_log_ = state.has_complete_log != 0;
+  is_log_open_ = tracker_.ResumeLog(connection_id_);
+  // Without a peer, no migration can bring a VM here.
+  return SendReply(message.type,
+                   EncodeValue(ProxyPermissions{.may_answer_first_start = !tracker_.HasPeer()}));
 }
 
 absl::Status Session::SetFeatures(Message& message) {
@@ -223,7 +205,7 @@ void Session::WaitUntilGuestMayStart(Duration waited_duration) {
   constexpr Duration kPollInterval = 5ms;
   constexpr Duration kWarningDelay = 1s;
   const bool may_start = tracker_.MayStart(guest_.id);
-  watcher_.SetEnabled(may_start);
+  watcher_->SetEnabled(may_start);
   if (may_start) return;
   if (waited_duration == kWarningDelay) {
     tracker_.RecordBlockedStart();
@@ -279,10 +261,6 @@ absl::Status Session::SetLogBase(Message& message) {
           fmt::format("log size={} exceeds {}", region.size, kMaxFilledLogSize));
     std::ranges::fill(bitmap.bytes, 0xff);
     is_log_refilled_ = true;
-    // QEMU reads the whole log in one step, but clears only the bits of its memory.
-    for (const auto& [queue_index, queue] : queues_) {
-      if (queue.server) WatchLoggedRange({queue.addresses.used_ring_guest_address, 1});
-    }
   }
   guest_.dirty_log.SetBitmap(std::move(bitmap));
   return SendReply(message.type, EncodeValue<uint64_t>(0));
@@ -346,8 +324,8 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
   std::optional<InflightLog> inflight_log;
   if (queue_index < inflight_region_.queue_count)
     inflight_log.emplace(inflight_mapping_, inflight_region_.queue_size, queue_index);
-  const bool is_reconnect =
-      !queue.was_started && (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
+  const bool is_reconnect = !is_run_state_known_ && !queue.was_started &&
+                            (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
   if (!has_started_queue_) requires_new_queues_ = tracker_.RequiresNewQueues(guest_.id);
   if (requires_new_queues_ && queue.base_index != 0) {
     tracker_.RecordLostLog();
@@ -359,7 +337,6 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
   if (!has_started_queue_ && queue.base_index != 0 && !tracker_.HasPeer()) reported_capacity_ = 0;
   tracker_.RecordQueueStart(guest_.id);
   queue.was_started = has_started_queue_ = true;
-  is_stopping_ = false;
   SW_ASSIGN_OR_RETURN(auto virtqueue,
                       Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
   queue.server.emplace(loop_, device_, tracker_, guest_, std::move(virtqueue), std::move(kick_event),
@@ -384,26 +361,16 @@ absl::Status Session::StopQueue(uint32_t queue_index) {
     }
     device_.CancelHeldRequests();
   }
-  if (!std::exchange(is_stopping_, true) && keeper_) {
-    // QEMU accepts any index between the used and the available one, and the next daemon ignores it.
-    for (auto& [index, other_queue] : queues_) {
-      if (other_queue.server)
-        keeper_->SetBaseIndex(index, other_queue.server->virtqueue().LoadAvailableIndex());
-    }
-  }
   queue.server->Drain([this, &queue, queue_index](uint16_t next_available_index) {
-    if (keeper_) keeper_->SetDeviceStopped(false);
     SetBaseIndex(queue_index, next_available_index);
     queue.server.reset();
-    // Neither a request nor a read of the log has shown that the migration outlasted the reconnect.
-    const bool may_have_migrated = is_log_refilled_ && !watched_ranges_.IsEmpty();
+    const bool may_have_migrated = is_log_refilled_ && !has_guest_run_with_log_;
     if (!HasStartedQueue()) {
       tracker_.RecordStoppedGuest(guest_.ring_hash);
       if (!may_have_migrated) CloseLog(/*is_drained=*/true);
     }
     if (const absl::Status status = StopQueue(queue_index); !status.ok()) return Close(status);
-    if (!HasStartedQueue() && may_have_migrated) CloseLogUnlessReset();
-    UpdateSocketKeeper();
+    if (!HasStartedQueue() && may_have_migrated) CloseLogAfterResetProbe();
   });
   return absl::OkStatus();
 }
@@ -425,16 +392,6 @@ absl::Status Session::SendConfig(Message& message) {
   return SendReply(message.type, EncodeValue(header) + bytes);
 }
 
-absl::Status Session::SendInflightRegion(Message& message) {
-  SW_ASSIGN_OR_RETURN(auto region, message.TakeValue<InflightRegion>());
-  // Some versions of QEMU 10 let the guest choose a larger queue than the size in this message.
-  region.queue_size = Virtqueue::kMaxSize;
-  SW_ASSIGN_OR_RETURN(const uint64_t size, GetInflightRegionSize(region));
-  SW_ASSIGN_OR_RETURN(const FileDescriptor file, CreateSealedMemoryFile(size));
-  region.file_region = {.size = size, .offset = 0};
-  return SendReply(message.type, EncodeValue(region), std::array{file.get()});
-}
-
 absl::Status Session::SetInflightRegion(Message& message) {
   SW_ASSIGN_OR_RETURN(inflight_region_, message.TakeValue<InflightRegion>());
   // QEMU repeats its own queue size, so only the region's size shows the layout.
@@ -451,15 +408,14 @@ absl::Status Session::SetInflightRegion(Message& message) {
 }
 
 absl::StatusOr<Session::Queue*> Session::GetQueue(uint32_t queue_index) {
-  if (queue_index < VirtioBlockDevice::kMaxQueueCount) return &queues_[queue_index];
-  return absl::InvalidArgumentError(
-      fmt::format("queue_index={} is not less than {}", queue_index, VirtioBlockDevice::kMaxQueueCount));
+  SW_RETURN_IF_ERROR(VirtioBlockDevice::CheckQueueIndex(queue_index));
+  return &queues_[queue_index];
 }
 
 absl::Status Session::SendReply(MessageType type, const std::string& payload,
                                 std::span<const int> descriptors) {
   has_replied_ = true;
-  return SendMessage(socket_, type, kReplyFlag, payload, descriptors);
+  return SendMessage(GetMessageSocket(), type, kReplyFlag, payload, descriptors);
 }
 
 void Session::Close(const absl::Status& reason) {

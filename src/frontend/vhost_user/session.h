@@ -3,11 +3,9 @@
 #include <map>
 #include <optional>
 
-#include "base/range_set.h"
 #include "frontend/vhost_user/message.h"
 #include "frontend/vhost_user/request_queue.h"
 #include "frontend/vhost_user/reset_probe.h"
-#include "frontend/vhost_user/socket_keeper.h"
 
 namespace sidewinder::vhost_user {
 
@@ -20,11 +18,9 @@ class Session {
           FileDescriptor socket, std::string name, Task close_callback);
   ~Session();
 
-  // Starts a SocketKeeper once the front end has initialized the connection.
-  void EnableSocketKeeper(const KeeperLock& lock, const std::filesystem::path& block_path) {
-    keeper_lock_ = lock;
-    block_path_ = block_path;
-  }
+  // Declares that the constructor's `socket` leads to a Proxy. `frontend_socket` must outlive the session,
+  // which uses it directly if the proxy dies between two messages.
+  void SetProxiedSocket(const FileDescriptor& frontend_socket) { frontend_socket_ = &frontend_socket; }
   // See VhostUserOptions::has_held_write.
   void SetHeldWriteProbe(std::function<bool()> probe) { has_held_write_ = std::move(probe); }
   // Continues the queues that stopped because the device was at its bounds.
@@ -45,19 +41,20 @@ class Session {
     std::optional<RequestQueue> server;  // Set while the queue is started.
   };
 
+  void WatchSocket();
   void HandleInput();
+  void HandleEndOfInput(const absl::Status& reason);
+  const FileDescriptor& GetMessageSocket() const { return is_proxy_lost_ ? *frontend_socket_ : socket_; }
   bool HasStartedQueue() const;
-  // True until the guest has shown on this connection that it runs. QEMU does not stop the device of a VM
-  // that was already stopped at the reconnect, so only the bitmap shows that it has read the log.
+  // True until the guest has shown on this connection that it runs.
   bool MayGuestBeStopped() const;
-  void HandleLoggedWrite(ByteRange guest_range);
-  void WatchLoggedRange(ByteRange guest_range);
-  void CloseLogIfRead();
+  void HandleLoggedWrite();
   void CloseLog(bool is_drained);
   // The stopped source of a completed migration also reads its refilled log, in a reset, but sends no page.
-  void CloseLogUnlessReset();
-  void UpdateSocketKeeper();
+  void CloseLogAfterResetProbe();
   absl::Status HandleMessage(Message& message);
+  absl::Status HandleProxyMessage(Message& message);
+  absl::Status ResumeConnection(Message& message);
   absl::Status HandleQueueValue(Message& message);
   absl::Status HandleQueueEvent(Message& message);
   absl::Status SetFeatures(Message& message);
@@ -69,7 +66,6 @@ class Session {
   absl::Status SetLogBase(Message& message);
   absl::Status SetQueueAddresses(Message& message);
   absl::Status SendConfig(Message& message);
-  absl::Status SendInflightRegion(Message& message);
   absl::Status SetInflightRegion(Message& message);
   absl::Status StartQueue(uint32_t queue_index, FileDescriptor kick_event);
   absl::Status StopQueue(uint32_t queue_index);
@@ -81,17 +77,14 @@ class Session {
   VirtioBlockDevice& device_;
   GuestTracker& tracker_;
   const FileDescriptor socket_;
+  const FileDescriptor* frontend_socket_ = &socket_;
   const std::string name_;
   Task close_callback_;
   std::function<bool()> has_held_write_ = [] { return false; };
-  DescriptorWatcher watcher_;
+  std::optional<DescriptorWatcher> watcher_;
   Timer start_timer_;
-  Timer log_timer_;
   MessageReader reader_;
   FileDescriptor backend_socket_;
-  std::optional<KeeperLock> keeper_lock_;
-  std::filesystem::path block_path_;
-  std::optional<SocketKeeper> keeper_;
   GuestContext guest_;
   InflightRegion inflight_region_{};
   SharedMapping inflight_mapping_;
@@ -100,14 +93,17 @@ class Session {
   // QEMU reads the configuration only on its first connection. On a later one it starts the device at once,
   // even if the VM is stopped.
   bool is_reconnect_ = true;
+  uint64_t connection_id_ = 0;  // See ProxyState, for this and the next member. 0 without a proxy.
+  bool is_run_state_known_ = false;
+  bool is_proxy_idle_ = false;
+  bool is_proxy_lost_ = false;
   bool has_started_queue_ = false;
   bool requires_new_queues_ = false;  // Until the first stop.
   bool has_log_ = false;
   bool is_log_open_ = false;  // Between GuestTracker::RecordLogStart and RecordLogEnd.
   bool is_log_refilled_ = false;
-  RangeSet watched_ranges_;                       // Of the log, while MayGuestBeStopped.
+  bool has_guest_run_with_log_ = false;           // So the migration had not ended when the log was refilled.
   bool has_replied_ = false;                      // To the latest message.
-  bool is_stopping_ = false;                      // From the stop of any queue until the next start.
   std::optional<uint16_t> draining_queue_index_;  // Its reply is pending.
   uint64_t reported_capacity_ = 0;
   uint32_t last_resumed_index_ = 0;

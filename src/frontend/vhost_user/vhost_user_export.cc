@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include "base/status_macros.h"
+#include "frontend/vhost_user/proxy_listener.h"
+#include "frontend/vhost_user/proxy_process.h"
 #include "frontend/vhost_user/session.h"
 
 namespace sidewinder {
@@ -21,7 +24,12 @@ class ListeningExport final : public VhostUserExport {
   ~ListeningExport() override { EndSession(); }
 
   absl::Status StartListening(const std::filesystem::path& socket_path, std::filesystem::perms permissions) {
-    socket_directory_ = socket_path.parent_path();
+    proxy_paths_ = {options_.proxy_path_prefix.value_or(""), socket_path};
+    if (options_.proxy_path_prefix) {
+      proxy_listener_.emplace(loop_, proxy_paths_, GetTracker(),
+                              std::bind_front(&ListeningExport::AcceptProxy, this));
+      SW_RETURN_IF_ERROR(proxy_listener_->Listen());
+    }
     SW_ASSIGN_OR_RETURN(
         listener_, UnixListener::Listen(loop_, socket_path,
                                         std::bind_front(&ListeningExport::AcceptClient, this), permissions));
@@ -33,14 +41,8 @@ class ListeningExport final : public VhostUserExport {
   }
 
   bool IsConnected() const override {
-    const auto has_keeper = [this](uint64_t guest_id) { return GetKeeperLock(guest_id).IsHeld(); };
-    return session_ || std::ranges::any_of(options_.list_lost_guests(), has_keeper);
-  }
-
-  void BlockKeeper(uint64_t guest_id) override {
-    if (!session_ && !GetKeeperLock(guest_id).IsHeld()) return;
-    const std::string path = GetPermanentBlockPath(options_.keeper_block_path, GetKeeperLock(guest_id));
-    close(open(path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600));
+    const auto has_proxy = [this](uint64_t guest_id) { return GetProxyLock(guest_id).IsHeld(); };
+    return session_ || std::ranges::any_of(options_.list_lost_guests(), has_proxy);
   }
 
   void CloseDroppedConnection() override {
@@ -48,28 +50,67 @@ class ListeningExport final : public VhostUserExport {
   }
 
  private:
-  vhost_user::KeeperLock GetKeeperLock(uint64_t guest_id) const {
-    return {socket_directory_, options_.keeper_key.value_or(0) + (guest_id << 2)};
+  vhost_user::ProxyLock GetProxyLock(uint64_t guest_id) const {
+    return {proxy_paths_.public_socket_path.parent_path(), options_.proxy_lock_key + (guest_id << 2)};
+  }
+
+  GuestTracker& GetTracker() {
+    return options_.guest_tracker != nullptr ? *options_.guest_tracker : default_tracker_;
   }
 
   void AcceptClient(FileDescriptor socket) {
-    options_.admit_client(std::move(socket), std::bind_front(&ListeningExport::StartSession, this));
+    options_.admit_client(std::move(socket), std::bind_front(&ListeningExport::StartConnection, this));
   }
 
-  void StartSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration) {
+  void AcceptProxy(FileDescriptor frontend_socket, FileDescriptor proxy_socket) {
+    options_.admit_client(std::move(frontend_socket), [this, proxy_socket = std::move(proxy_socket)](
+                                                          FileDescriptor socket, uint64_t guest_id,
+                                                          std::shared_ptr<void> registration) mutable {
+      CloseDroppedConnection();
+      if (session_) return LogSecondFrontend();
+      StartSession(std::move(socket), std::move(proxy_socket), guest_id, std::move(registration));
+    });
+  }
+
+  void StartConnection(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration) {
     CloseDroppedConnection();
-    if (IsConnected()) return spdlog::warn("{} refused a second front end", name_);
+    if (IsConnected()) return LogSecondFrontend();
+    if (!options_.proxy_path_prefix)
+      return StartSession(std::move(socket), {}, guest_id, std::move(registration));
+    if (vhost_user::HasEvent(socket, POLLRDHUP)) return;
+    absl::StatusOr<FileDescriptor> proxy_socket =
+        StartProxyProcess(socket, proxy_paths_, GetProxyLock(guest_id));
+    if (!proxy_socket.ok())
+      return spdlog::error("{} cannot start a proxy: {}", name_, proxy_socket.status().ToString());
+    StartSession(std::move(socket), *std::move(proxy_socket), guest_id, std::move(registration));
+  }
+
+  void LogSecondFrontend() const { spdlog::warn("{} refused a second front end", name_); }
+
+  // `proxy_socket` is closed if the connection has no proxy.
+  void StartSession(FileDescriptor frontend_socket, FileDescriptor proxy_socket, uint64_t guest_id,
+                    std::shared_ptr<void> registration) {
     registration_ = std::move(registration);
-    GuestTracker& tracker = options_.guest_tracker != nullptr ? *options_.guest_tracker : default_tracker_;
-    session_.emplace(loop_, device_, tracker, guest_id, std::move(socket), name_, [this] { EndSession(); });
+    const bool has_proxy = proxy_socket.IsOpen();
+    session_.emplace(loop_, device_, GetTracker(), guest_id,
+                     std::move(has_proxy ? proxy_socket : frontend_socket), name_,
+                     [this] { CloseConnection(); });
     session_->SetHeldWriteProbe(options_.has_held_write);
-    if (options_.keeper_key)
-      session_->EnableSocketKeeper(GetKeeperLock(guest_id), options_.keeper_block_path);
+    proxied_socket_ = std::move(frontend_socket);
+    if (has_proxy) session_->SetProxiedSocket(proxied_socket_);
+  }
+
+  // Unlike EndSession, it also ends the connection for its proxy.
+  void CloseConnection() {
+    const FileDescriptor socket(fcntl(proxied_socket_.get(), F_DUPFD_CLOEXEC, 0));
+    EndSession();
+    shutdown(socket.get(), SHUT_RDWR);
   }
 
   void EndSession() {
     session_.reset();
     registration_.reset();
+    proxied_socket_ = {};
     device_.CancelHeldRequests();
   }
 
@@ -78,9 +119,11 @@ class ListeningExport final : public VhostUserExport {
   const VhostUserOptions options_;
   vhost_user::VirtioBlockDevice device_;
   GuestTracker default_tracker_;
-  std::filesystem::path socket_directory_;
+  vhost_user::ProxyPaths proxy_paths_;
+  FileDescriptor proxied_socket_;  // The front end's, if the session has started with a proxy.
   std::shared_ptr<void> registration_;
   std::optional<vhost_user::Session> session_;
+  std::optional<vhost_user::ProxyListener> proxy_listener_;  // Outlives `listener_`; see Proxy.
   std::unique_ptr<UnixListener> listener_;
 };
 

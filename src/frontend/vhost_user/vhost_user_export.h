@@ -27,20 +27,22 @@ struct VhostUserOptions {
   };
   // True while a write waits for another host. A stop then leaves the requests in the rings.
   std::function<bool()> has_held_write = [] { return false; };
-  // Enables SocketKeeper, which the program must support. A connection that a keeper holds for an earlier
-  // export with the same directory and key counts as this export's, if `list_lost_guests` names its client.
-  std::optional<uint64_t> keeper_key;
+  // Gives each connection a Proxy, which the program must support. Its files begin with this path, in a
+  // directory that no front end may use.
+  std::optional<std::filesystem::path> proxy_path_prefix;
+  // A connection that a proxy holds for an earlier export with the same directory and key counts as this
+  // export's, if `list_lost_guests` names its client.
+  uint64_t proxy_lock_key = 0;
   std::function<std::vector<uint64_t>()> list_lost_guests = [] { return std::vector<uint64_t>(); };
-  std::filesystem::path keeper_block_path;  // See SocketKeeper.
-  GuestTracker* guest_tracker = nullptr;    // Optional. Must outlive the export.
+  GuestTracker* guest_tracker = nullptr;  // Optional. Must outlive the export.
 };
 
 // Serves a BlockDevice as a vhost-user-blk back end, to one front end (such as QEMU) at a time. Belongs to
 // one event loop.
 //
 // Requests that are in flight when the export is destroyed, or its process is killed, are not failed: the
-// next export at the same path runs them again once the front end has reconnected. So destroy the export
-// before the device starts to fail requests with Aborted.
+// next export at the same path runs them again once the front end or its proxy has reconnected. So destroy
+// the export before the device starts to fail requests with Aborted.
 class VhostUserExport {
  public:
   // `device` must outlive the export.
@@ -53,8 +55,6 @@ class VhostUserExport {
   // Makes the guest read the device's size again.
   virtual void NotifyResize() = 0;
   virtual bool IsConnected() const = 0;
-  // Keeps that client's keeper from starting the device, whatever a later export allows.
-  virtual void BlockKeeper(uint64_t guest_id) = 0;
   // Ends the connection now if the front end has closed it.
   virtual void CloseDroppedConnection() = 0;
 };

@@ -33,6 +33,14 @@ enum class MessageType : uint32_t {
   kRemoveMemoryRegion = 38,
 
   kBackendConfigChange = 2,  // On the back-end socket.
+
+  // Not part of the specification. Only a Proxy sends these, to its daemon.
+  kProxyConnect = 1 << 16,  // First on the private socket. Carries the front end's socket.
+  kProxyState,              // Precedes the replayed settings; see proxy_protocol.h.
+  kProxyStop,               // The proxy has answered a stop of the device.
+  kProxyBusy,               // The proxy is about to read from the front end's socket.
+  kProxyIdle,               // The proxy has forwarded everything that it has read, and every reply.
+  kProxyError,              // The payload is the reason for which the proxy ends the connection.
 };
 
 inline constexpr uint32_t kVersion = 1;
@@ -68,6 +76,12 @@ struct MemoryTableHeader {
 };
 
 struct MemoryRegion {
+  // Identifies the region that kRemoveMemoryRegion names.
+  bool HasSameRange(const MemoryRegion& other) const {
+    return guest_address == other.guest_address && size == other.size &&
+           frontend_address == other.frontend_address;
+  }
+
   uint64_t guest_address;
   uint64_t size;
   uint64_t frontend_address;

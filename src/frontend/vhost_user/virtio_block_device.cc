@@ -35,6 +35,12 @@ VirtioBlockDevice::VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::
   serial.copy(reinterpret_cast<char*>(serial_.data()), serial_.size());
 }
 
+absl::Status VirtioBlockDevice::CheckQueueIndex(uint32_t queue_index) {
+  if (queue_index < kMaxQueueCount) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("queue_index={} is not less than {}", queue_index, kMaxQueueCount));
+}
+
 virtio_blk_config VirtioBlockDevice::GetConfig() const {
   constexpr uint32_t kSectorsPerBlock = kBlockSize / kSectorSize;
   return {.capacity = device_.GetSize() / kSectorSize,

@@ -25,6 +25,7 @@ class VirtioBlockDevice {
   // `resume_callback` runs when CanStartRequest has become true again.
   VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial, Task resume_callback);
 
+  static absl::Status CheckQueueIndex(uint32_t queue_index);
   virtio_blk_config GetConfig() const;
 
   bool CanStartRequest() const;

@@ -10,7 +10,7 @@ import pytest
 from case_helpers import MIB, check_promise, known_bug, wait_for_promise
 from harness import wait_until
 from scripted_clients import (BLOCK_SIZE, MAX_WAIT, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest,
-                              attach_volume, attach_with_standby, measure_wait, restart_node)
+                              attach_volume, attach_with_standby, kill_proxies, measure_wait, restart_node)
 
 QUEUED_WRITE_COUNT = 40  # QEMU sends 16 at a time.
 LAST_OFFSET = (QUEUED_WRITE_COUNT - 1) * BLOCK_SIZE
@@ -36,14 +36,17 @@ def read_host_log(cluster):
     return "".join(path.read_text() for path in cluster.directory.glob("host0/*.log"))
 
 
-@known_bug("a standby's guest is recorded as outdated only after a report of the peer")
-def test_stopped_source_does_not_replay_after_a_partition_and_a_detach(start_cluster, exit_stack):
+@pytest.mark.parametrize("kills_proxy", [False, True])
+def test_stopped_source_does_not_replay_after_a_partition_and_a_detach(start_cluster, exit_stack,
+                                                                       kills_proxy):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     owner, standby = attach_with_standby(cluster)
     source = ScriptedGuest(exit_stack, owner, "vhost-user")
     source.write_data(0, bytes(BLOCK_SIZE))
     destination = ScriptedGuest(exit_stack, standby, "vhost-user", "-incoming", "defer")
     cluster.run("cluster", "kill", "host0")
+    if kills_proxy:
+        kill_proxies(cluster)
     source.submit_request(0, source.WRITE, 0, data=OLD_DATA)
     source.migrate_to(destination, cluster.directory)
     cluster.run("cluster", "partition", "host0", "host1")
@@ -194,6 +197,7 @@ def test_vhost_user_vm_that_was_refused_as_a_second_client_keeps_its_record(clus
     old_guest.write_data(0, bytes(BLOCK_SIZE))
     socket_link.unlink()
     cluster.run("volume", "detach", "vol0")
+    kill_proxies(cluster)
     old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
     guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user")
     socket_link.symlink_to(attachment["vhost_user_socket_path"])

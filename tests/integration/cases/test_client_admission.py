@@ -13,7 +13,7 @@ from control_helpers import list_check_codes
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from restore_helpers import restore_etcd, retry_command, save_snapshot, wait_for_recovery
 from scripted_clients import (NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume, measure_wait,
-                              restart_node)
+                              pause_proxy, restart_node)
 
 
 @pytest.fixture
@@ -104,7 +104,7 @@ def test_client_that_precedes_the_vm_after_an_unused_attach(cluster, exit_stack,
     guest = start_writing_guest(exit_stack, attach_volume(cluster, "host0"))
     reattach_volume(cluster, "host1")
     guest.process.send_signal(signal.SIGSTOP)
-    with RawNbdClient(reattach_volume(cluster, "host0")) as client:
+    with pause_proxy(cluster), RawNbdClient(reattach_volume(cluster, "host0")) as client:
         assert client.read_data() == OLD_DATA
         if is_written:
             client.write_data(0, NEW_DATA)
@@ -270,10 +270,11 @@ def test_current_vm_continues_after_the_upgrade_and_downgrade_of_its_host(cluste
 
 def test_revoked_paused_vm_does_not_keep_a_new_vm_out(cluster, exit_stack):
     start_writing_guest(exit_stack, attach_volume(cluster, "host0")).run_qmp("stop")
-    reattach_volume(cluster, "host1")
-    attachment = reattach_volume(cluster, "host0")
-    with RawNbdClient(attachment) as client:
-        client.write_data(0, NEW_DATA)
+    with pause_proxy(cluster):
+        reattach_volume(cluster, "host1")
+        attachment = reattach_volume(cluster, "host0")
+        with RawNbdClient(attachment) as client:
+            client.write_data(0, NEW_DATA)
     wait_for_promise(lambda: not cluster.get_volume("vol0")["attachment"]["has_client"], "no client", 10)
     assert ScriptedGuest(exit_stack, attachment, "vhost-user").read_data() == NEW_DATA
 

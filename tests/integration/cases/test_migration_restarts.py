@@ -1,9 +1,7 @@
 """vhost-user guests whose host daemon restarts during a migration or a pause."""
 
-import os
 import signal
 import socket
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +11,7 @@ from case_helpers import GIB, MIB, check_promise, known_bug, wait_for_promise
 from harness import wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (NEW_DATA, OLD_DATA, ScriptedGuest, attach_volume, attach_with_standby,
-                              measure_wait, restart_node)
+                              kill_proxies, list_proxy_ids, measure_wait, restart_node, stop_host_and_proxies)
 
 
 @pytest.fixture
@@ -38,23 +36,29 @@ def destination(exit_stack, attachments):
     return ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer")
 
 
-def test_write_completes_after_destination_daemon_restarts(cluster, source, destination):
+@pytest.mark.parametrize("kills_proxy", [False, True])
+def test_write_completes_after_destination_daemon_restarts(cluster, source, destination, kills_proxy):
     source.migrate_to(destination, cluster.directory)
     source.kill()
     assert destination.read_data() == NEW_DATA
     cluster.run("cluster", "stop", "host1")
+    if kills_proxy:
+        kill_proxies(cluster, "host1")
     destination.submit_request(0, destination.WRITE, 0, data=NEW_DATA)
     cluster.run("cluster", "start", "host1")
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
+@pytest.mark.parametrize("kills_proxy", [False, True])
 @pytest.mark.parametrize("has_source_resumed", [False, True])
 def test_request_runs_after_an_outage_that_covers_the_detach_of_the_source(cluster, source, destination,
-                                                                           has_source_resumed):
+                                                                           has_source_resumed, kills_proxy):
     source.migrate_to(destination, cluster.directory)
     assert destination.read_data() == NEW_DATA
     time.sleep(1.5)  # The standby has polled.
     cluster.run("cluster", "kill", "host1")
+    if kills_proxy:
+        kill_proxies(cluster, "host1")
     destination.submit_request(0, destination.WRITE, 0, data=OLD_DATA)
     if has_source_resumed:
         destination.run_qmp("stop")
@@ -76,13 +80,12 @@ def test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down(clus
     restart_node(cluster, "host1")
     time.sleep(2)  # QEMU has reconnected.
     cluster.run("volume", "detach", "vol0", "--force")
-    wait_until(lambda: "disconnected" in str(destination.run_qmp("query-chardev")), "host1 is detached")
+    wait_until(lambda: not list((cluster.directory / "host1").rglob("*.vhost")), "host1 is detached")
     destination.submit_request(0, destination.WRITE, 0, data=NEW_DATA)
     attach_volume(cluster, "host1")
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
-@known_bug("the replay of a stopped source opens a dirty log that QEMU never reads")
 def test_paused_destination_resumes_after_its_source_replays(cluster, exit_stack, attachments, source):
     destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer", "-S")
     cluster.run("cluster", "stop", "host0")
@@ -108,15 +111,18 @@ def complete_migration_on_source(source):
     wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
 
 
-def stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=False):
+def stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=False,
+                                         kills_proxy=False):
     start_slow_migration(cluster, source, destination)
     if stops_destination:
         cluster.run("cluster", "stop", "host1")
     assert source.read_data(slot=1) == NEW_DATA
     cluster.run("cluster", "stop", "host0")
+    if kills_proxy:
+        kill_proxies(cluster)
 
 
-@known_bug("QEMU discards the dirty log of a lost connection, so the destination must not run")
+@known_bug("only the source's daemon can tell the destination that the dirty log was not lost")
 def test_migration_ends_while_source_daemon_is_down(cluster, source, destination):
     stop_source_daemon_after_logged_read(cluster, source, destination)
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
@@ -125,20 +131,29 @@ def test_migration_ends_while_source_daemon_is_down(cluster, source, destination
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
-@known_bug("a paused destination sends no message before its resume, when the source may be gone")
-def test_paused_guest_resumes_after_migration_ends_while_source_daemon_is_down(cluster, source, destination):
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_destination_runs_once_the_source_daemon_is_back(cluster, source, destination, is_paused):
     stop_source_daemon_after_logged_read(cluster, source, destination)
-    source.run_qmp("stop")
+    if is_paused:
+        source.run_qmp("stop")
     complete_migration_on_source(source)
-    source.wait_for_migration(destination)
-    source.kill()  # As libvirt does, since both sides have reported success.
-    check_promise(destination.wait_for_resume(timeout=3, command="cont"), "the only remaining QEMU blocks")
+    if is_paused:
+        source.wait_for_migration(destination)
+    else:
+        wait_until(lambda: "does not start" in (cluster.directory / "host1/host.log").read_text(), "it waits")
+    source.kill()  # As libvirt does once both sides have reported success.
+    wait_until(lambda: not list_proxy_ids(cluster), "the proxy exits")
+    cluster.run("cluster", "start", "host0")
+    check_promise(destination.wait_for_resume(timeout=20, command="cont" if is_paused else "query-status"),
+                  "the only remaining QEMU blocks")
+    check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
 @pytest.mark.parametrize("daemon_returns", [True, False])
 def test_destination_does_not_run_without_a_page_after_both_daemons_stop(cluster, source, destination,
                                                                          daemon_returns):
-    stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=True)
+    stop_source_daemon_after_logged_read(cluster, source, destination, stops_destination=True,
+                                         kills_proxy=True)
     if daemon_returns:
         cluster.run("cluster", "start", "host1")
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
@@ -152,7 +167,7 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
                                                            restarts_destination):
     if restarts_destination:
         restart_node(cluster, "host1")
-    stop_source_daemon_after_logged_read(cluster, source, destination)
+    stop_source_daemon_after_logged_read(cluster, source, destination, kills_proxy=True)
     if daemon_returns:
         cluster.run("cluster", "start", "host0")
         source.read_data()
@@ -172,7 +187,7 @@ def test_completed_read_migrates_after_source_daemon_stops(cluster, source, dest
 
 def test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_reset(cluster, source,
                                                                                      destination):
-    stop_source_daemon_after_logged_read(cluster, source, destination)
+    stop_source_daemon_after_logged_read(cluster, source, destination, kills_proxy=True)
     complete_migration_on_source(source)
     time.sleep(2)
     restart_node(cluster, "host1")
@@ -183,8 +198,7 @@ def test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_is_r
 
 
 @pytest.mark.parametrize("suite", ["bookworm", "trixie"])
-@pytest.mark.parametrize("action", [
-    pytest.param("reset", marks=known_bug("the destination sometimes gets its disk")), "pause"])
+@pytest.mark.parametrize("action", ["reset", "pause"])
 def test_paused_destination_gets_its_disk_only_if_the_log_was_sent(cluster, exit_stack, attachments, action,
                                                                    suite):
     source, destination = (
@@ -192,7 +206,7 @@ def test_paused_destination_gets_its_disk_only_if_the_log_was_sent(cluster, exit
                       command=["qemu-system-x86_64"] if suite == "bookworm" else unpack_qemu(suite))
         for attachment, arguments in zip(attachments, [[], ["-incoming", "defer", "-S"]]))
     source.write_data(0, NEW_DATA)
-    stop_source_daemon_after_logged_read(cluster, source, destination)
+    stop_source_daemon_after_logged_read(cluster, source, destination, kills_proxy=True)
     if action == "reset":
         complete_migration_on_source(source)
     cluster.run("cluster", "start", "host0")
@@ -210,11 +224,10 @@ def test_paused_destination_gets_its_disk_only_if_the_log_was_sent(cluster, exit
     assert destination.read_buffer(1) == NEW_DATA
 
 
-@known_bug("QEMU awaits no reply after the ring index, which alone shows that the reset followed the end")
 def test_paused_destination_without_a_page_does_not_run_after_a_reset(cluster, exit_stack, attachments,
                                                                       source):
     destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer", "-S")
-    stop_source_daemon_after_logged_read(cluster, source, destination)
+    stop_source_daemon_after_logged_read(cluster, source, destination, kills_proxy=True)
     complete_migration_on_source(source)
     cluster.run("cluster", "start", "host0")
     wait_until(lambda: "disconnected" not in str(source.run_qmp("query-chardev")), "QEMU reconnects")
@@ -263,7 +276,7 @@ def test_destination_does_not_run_without_its_disk_after_it_is_attached_again(cl
 
 @pytest.mark.parametrize("action", ["reset", "reattach"])
 def test_destination_without_a_page_stays_blocked(cluster, source, destination, action):
-    stop_source_daemon_after_logged_read(cluster, source, destination)
+    stop_source_daemon_after_logged_read(cluster, source, destination, kills_proxy=True)
     complete_migration_on_source(source)
     wait_until(lambda: "does not start" in (cluster.directory / "host1/host.log").read_text(), "it blocks")
     cluster.run("cluster", "start", "host0")
@@ -279,12 +292,12 @@ def test_destination_without_a_page_stays_blocked(cluster, source, destination, 
 
 def test_destination_does_not_run_without_a_read_that_a_reconnect_replayed(cluster, source, destination):
     start_slow_migration(cluster, source, destination)
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster)
     source.submit_request(1, source.READ, 0, len(NEW_DATA))
     cluster.run("cluster", "start", "host0")
     source.wait_for_request(1)
     time.sleep(1.5)  # The standby has polled.
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster)
     complete_migration_on_source(source)
     check_promise(not destination.wait_for_resume(timeout=2) or destination.read_buffer(1) == NEW_DATA,
                   "the destination runs without the page")
@@ -301,7 +314,8 @@ def test_guest_that_was_paused_during_a_restart_in_its_migration_resumes(cluster
 
 
 @pytest.mark.parametrize("action, has_standby",
-                         [("lose", False), ("lose", True), ("reconnect", False), ("cancel", False)])
+                         [("lose", False), ("lose", True), ("reconnect", False), ("cancel", False),
+                          ("proxy", False)])
 def test_restored_guest_writes_only_if_its_save_has_every_completed_read(cluster, exit_stack, action,
                                                                          has_standby):
     cluster.create_volume("vol0", "1G")
@@ -320,9 +334,11 @@ def test_restored_guest_writes_only_if_its_save_has_every_completed_read(cluster
     assert guest.read_data(slot=1) == NEW_DATA
     guest.run_qtest("writeb", guest._USED_RING + 0xFFF, 1)  # In Linux, the available ring shares that page.
     cluster.run("cluster", "stop", "host0")
+    if action != "proxy":
+        kill_proxies(cluster)
     if action == "cancel":
         guest.run_qmp("migrate_cancel")
-    if action != "lose":
+    if action in ("reconnect", "cancel"):
         cluster.run("cluster", "start", "host0")
         guest.read_data()
     if action == "cancel":
@@ -330,7 +346,7 @@ def test_restored_guest_writes_only_if_its_save_has_every_completed_read(cluster
         path = f"{path}.new"
     complete_migration_on_source(guest)
     guest.kill()
-    if action == "lose":
+    if action in ("lose", "proxy"):
         cluster.run("cluster", "start", "host0")
     guest = ScriptedGuest(exit_stack, attachment, "vhost-user", "-incoming", f"exec:cat {path}")
     if action == "lose":
@@ -382,7 +398,7 @@ def test_disk_survives_further_restart_after_daemon_crashes_before_its_start(clu
 
 
 def test_idle_guest_that_was_paused_during_a_restart_resumes_on_the_destination(cluster, source, destination):
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster)
     source.run_qmp("stop")
     cluster.run("cluster", "start", "host0")
     wait_until(lambda: cluster.get_volume("vol0")["attachment"]["has_client"], "QEMU reconnects")
@@ -396,7 +412,7 @@ def test_idle_guest_migrates_after_its_request_was_replayed(cluster, exit_stack,
     source = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=command)
     destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer",
                                 command=command)
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster)
     source.submit_request(0, source.WRITE, 0, data=NEW_DATA)
     cluster.run("cluster", "start", "host0")
     source.wait_for_request(0)
@@ -428,19 +444,15 @@ def test_disk_works_after_daemon_restarts_while_a_pause_drains(cluster, source):
 
 
 @known_bug("QEMU 7.2 does not initialize a vhost-user connection that it lost while the VM was paused")
-def test_disk_works_after_socket_keeper_dies_with_the_daemon(cluster, source):
+def test_disk_works_after_the_proxy_dies_with_the_daemon(cluster, source):
     source.run_qmp("stop")
-    daemon_id = cluster.list_nodes()["host0"]["pid"]
-    keeper_id = wait_until(lambda: subprocess.run(["pgrep", "--parent", str(daemon_id)], text=True,
-                                                  stdout=subprocess.PIPE).stdout, "the keeper runs")
-    os.kill(int(keeper_id), signal.SIGKILL)
-    restart_node(cluster, "host0")
+    stop_host_and_proxies(cluster)
+    cluster.run("cluster", "start", "host0")
     time.sleep(2)
     source.run_qmp("cont")
     check_promise(measure_wait(lambda: source.read_data(timeout=6)) < 6, "the read hangs")
 
 
-@known_bug("QEMU 7.2 does not recover from a connection that ends during its initialization")
 def test_disk_works_after_daemon_dies_during_a_reconnect(cluster, source):
     source.process.send_signal(signal.SIGSTOP)
     restart_node(cluster, "host0")
@@ -454,7 +466,7 @@ def test_disk_works_after_daemon_dies_during_a_reconnect(cluster, source):
 
 def test_destination_does_not_run_without_the_result_of_a_replayed_read(cluster, source, destination):
     source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster)
     source.submit_request(1, source.READ, 0, len(NEW_DATA))
     cluster.run("cluster", "pause", "server0", "server1")
     cluster.run("cluster", "start", "host0", check=False)
@@ -466,7 +478,7 @@ def test_destination_does_not_run_without_the_result_of_a_replayed_read(cluster,
     cluster.run("cluster", "resume", "server0", "server1")
     source.wait_for_request(1)
     time.sleep(1.5)  # The standby has polled.
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster)
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
     wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
     check_promise(not destination.wait_for_resume(timeout=3), "the destination runs without the page")
@@ -498,7 +510,6 @@ def test_paused_guest_keeps_its_disk_through_a_restart(cluster, attachments, sou
     assert source.read_data() == NEW_DATA
 
 
-@known_bug("the owner completes requests of a stopped VM, whose saved ring index is then outdated")
 def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination):
     cluster.run("cluster", "stop", "host0")
     source.submit_request(0, source.WRITE, 0, data=NEW_DATA)
@@ -511,7 +522,6 @@ def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination
     check_promise(destination.process.poll() is None, "the destination QEMU has exited")
 
 
-@known_bug("the owner completes requests of a stopped VM, whose saved ring index is then outdated")
 def test_guest_that_is_paused_before_its_reconnect_can_be_saved_and_restored(cluster, exit_stack, attachments,
                                                                              source):
     cluster.run("cluster", "stop", "host0")
@@ -529,7 +539,6 @@ def test_guest_that_is_paused_before_its_reconnect_can_be_saved_and_restored(clu
     check_promise(guest.process.poll() is None, "the restoring QEMU has exited")
 
 
-@known_bug("QEMU 11.1 dereferences a null pointer when it saves a disconnected device")
 def test_qemu_11_survives_a_save_while_the_daemon_is_down(cluster, exit_stack, attachments):
     guest = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=unpack_qemu("trixie-backports"))
     cluster.run("cluster", "stop", "host0")
@@ -584,7 +593,7 @@ def test_running_guest_on_standby_survives_daemon_restart(cluster, source, desti
         restart_node(cluster, "host0")
     time.sleep(3)
     assert guest.read_data() == NEW_DATA
-    cluster.run("cluster", "stop", host)
+    stop_host_and_proxies(cluster, host)
     guest.submit_request(0, guest.WRITE, 0, data=NEW_DATA)
     cluster.run("cluster", "start", host)
     check_promise(measure_wait(lambda: guest.wait_for_request(0, timeout=20)) < 20, "the write hangs")

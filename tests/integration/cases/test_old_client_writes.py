@@ -12,7 +12,7 @@ from case_helpers import MIB, check_promise, get_released_executable, known_bug,
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
-                              attach_with_standby, measure_wait, restart_node)
+                              attach_with_standby, measure_wait, restart_node, stop_host_and_proxies)
 
 
 @pytest.fixture
@@ -360,7 +360,7 @@ def test_stopped_source_without_inflight_region_does_not_replay(cluster, exit_st
     source.write_data(0, bytes(BLOCK_SIZE))
     destination = ScriptedGuest(exit_stack, standby, "vhost-user", "-incoming", "defer")
     socket_link.unlink()
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster)
     source.start_driver()  # The reset frees the region.
     source.submit_request(0, source.WRITE, 0, data=OLD_DATA)
     source.migrate_to(destination, cluster.directory)
@@ -379,7 +379,7 @@ def test_stopped_source_does_not_replay_after_both_hosts_are_detached(cluster, e
     source = ScriptedGuest(exit_stack, owner, "vhost-user")
     source.write_data(0, bytes(BLOCK_SIZE))
     destination = ScriptedGuest(exit_stack, standby, "vhost-user", "-incoming", "defer")
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster)
     source.submit_request(0, source.WRITE, 0, data=OLD_DATA)
     source.migrate_to(destination, cluster.directory)
     source.process.send_signal(signal.SIGSTOP)  # It reconnects only to the next attachment.

@@ -298,15 +298,15 @@ TEST_F(MigrationRouterTest, DestinationStartsOnlyAfterADrainOfTheSourcesLog) {
     return history.MayStart(guest_id);
   };
   history.RecordNewGuest(7, kGiB);
-  peer_history.RecordLogStart(/*is_refilled=*/false);
+  peer_history.RecordLogStart(/*is_refilled=*/false, /*connection_id=*/0);
   EXPECT_FALSE(may_start(7));
-  peer_history.RecordLogStart(/*is_refilled=*/true);
+  peer_history.RecordLogStart(/*is_refilled=*/true, /*connection_id=*/0);
   peer_history.RecordLogEnd(/*is_drained=*/true);
   EXPECT_TRUE(may_start(7));
 
-  for (const bool is_refilled : {false, true}) peer_history.RecordLogStart(is_refilled);
+  for (const bool is_refilled : {false, true}) peer_history.RecordLogStart(is_refilled, /*connection_id=*/0);
   peer_history.RecordLogEnd(/*is_drained=*/false);
-  peer_history.RecordLogStart(/*is_refilled=*/false);
+  peer_history.RecordLogStart(/*is_refilled=*/false, /*connection_id=*/0);
   peer_history.RecordLogEnd(/*is_drained=*/true);
   EXPECT_FALSE(may_start(7));
   history.RecordNewGuest(8, kGiB);
@@ -336,7 +336,7 @@ TEST_F(MigrationRouterTest, DestinationWaitsForASilentSourceButNotForOneThatIsDo
 }
 
 TEST_F(MigrationRouterTest, NothingOfAnEarlierMigrationAffectsTheNext) {
-  peer_history.RecordLogStart(/*is_refilled=*/false);
+  peer_history.RecordLogStart(/*is_refilled=*/false, /*connection_id=*/0);
   router.AddClient(nullptr, 7);
   router.WriteZeroes({0, 512}, [](auto) {});
   for (const char* host : {"", "host2"}) {

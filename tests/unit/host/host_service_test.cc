@@ -109,6 +109,12 @@ TEST_F(HostServiceTest, LookupDoesNotWaitForTheThreadOfAnotherVolume) {
   EXPECT_EQ(result.get().code(), kNotFound);
 }
 
+// `router` must have a peer.
+void HoldUntilDestruction(MigrationRouter& router, std::shared_ptr<void> object) {
+  router.SynchronizeWithPeer(
+      [&router, object = std::move(object)]() mutable { HoldUntilDestruction(router, std::move(object)); });
+}
+
 TEST_F(HostServiceTest, LookupWaitsUntilARemovedVolumeIsDestroyed) {
   ASSERT_TRUE(registry.ApplyAssignment(MakeApplyRequest().assignment()).ok());
   std::future<absl::Status> result;
@@ -120,8 +126,8 @@ TEST_F(HostServiceTest, LookupWaitsUntilARemovedVolumeIsDestroyed) {
     early_status.set_value(result.wait_for(200ms));
   };
   const auto start_removal = [&](ExportedVolume& volume) {
-    volume.attachment().router().guest_history().SetPermissionObserver(
-        [hook = std::shared_ptr<void>(nullptr, look_up_in_destructor)](GuestHistory::StartPermission) {});
+    volume.attachment().router().SetPeer("unreachable-host");
+    HoldUntilDestruction(volume.attachment().router(), std::shared_ptr<void>(nullptr, look_up_in_destructor));
     return volume.attachment().StartRemoval(0);
   };
   ASSERT_TRUE(registry.VisitVolume(7, start_removal).ok());

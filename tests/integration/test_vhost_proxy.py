@@ -1,0 +1,286 @@
+"""The process that keeps a vhost-user connection open while its host daemon is down."""
+
+import os
+import signal
+import socket
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from case_helpers import GIB, MIB, get_released_executable
+from harness import SIDEWINDER_EXECUTABLE, wait_until
+from harness.debian_programs import unpack_qemu
+from scripted_clients import (NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
+                              attach_with_standby, kill_proxies, list_proxy_ids, restart_node)
+
+SUITES = ["bookworm", "trixie", "trixie-backports"]  # QEMU 7.2, 10.0 and 11.1
+GET_FEATURES, SET_VRING_NUM, ADD_MEM_REG, PROXY_STATE = 1, 8, 37, 0x10001
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=2, hosts=2)
+
+
+@pytest.fixture
+def attachment(cluster):
+    cluster.create_volume("vol0", "1G")
+    return attach_volume(cluster, "host0")
+
+
+def start_qemu(exit_stack, attachment, *arguments, suite="bookworm"):
+    command = ["qemu-system-x86_64"] if suite == "bookworm" else unpack_qemu(suite)
+    return ScriptedGuest(exit_stack, attachment, "vhost-user", *arguments, command=command)
+
+
+def start_host(cluster, name, executable):
+    cluster.executable = executable
+    cluster.run("cluster", "start", name)
+    cluster.executable = SIDEWINDER_EXECUTABLE
+
+
+def replace_host(cluster, name, executable):
+    cluster.run("cluster", "stop", name)
+    start_host(cluster, name, executable)
+
+
+def start_slow_migration(cluster, source, destination):
+    """Returns once QEMU has sent the buffer of slot 1, with OLD_DATA."""
+    source.write_data(MIB, OLD_DATA, slot=1)
+    source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
+    source.start_migration(destination, cluster.directory)
+    wait_until(lambda: source.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > MIB,
+               "the buffer has been sent")
+
+
+def complete_migration(source, destination):
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
+    source.wait_for_migration(destination)
+
+
+@pytest.mark.isolated
+def test_fifteen_volumes_keep_their_connections_through_restarts(cluster, start_load):
+    cluster.run("cluster", "stop", "host1")
+    paths = {}
+    for name in (f"vol{index}" for index in range(15)):
+        cluster.create_volume(name, "1G")
+        paths[name] = attach_volume(cluster, "host0", name=name)["vhost_user_socket_path"]
+    load = start_load(paths, interface="vhost-user", rate=1000)
+    load.wait_for_writes(300)
+    proxy_ids = set(list_proxy_ids(cluster))
+    for action in ("kill", "stop", "kill"):
+        cluster.run("cluster", action, "host0")
+        cluster.run("cluster", "start", "host0")
+        load.wait_for_writes(300)
+    assert len(proxy_ids) == 15 and set(list_proxy_ids(cluster)) == proxy_ids
+    load.read_back()
+    load.stop().check()
+
+
+@pytest.mark.parametrize("is_daemon_down", [False, True])
+def test_proxy_ignores_sigterm_and_exits_with_qemu(cluster, exit_stack, attachment, is_daemon_down):
+    guest = start_qemu(exit_stack, attachment)
+    (proxy_id,) = list_proxy_ids(cluster)
+    if is_daemon_down:
+        cluster.run("cluster", "stop", "host0")
+    os.kill(proxy_id, signal.SIGTERM)
+    guest.run_qmp("stop")
+    assert list_proxy_ids(cluster) == [proxy_id]
+    guest.process.terminate()
+    assert guest.process.wait(timeout=30) == 0
+    wait_until(lambda: not list_proxy_ids(cluster), "the proxy exits")
+
+
+@pytest.mark.parametrize("suite", SUITES)
+def test_daemon_takes_over_the_connection_of_a_killed_proxy(cluster, exit_stack, attachment, suite):
+    guest = start_qemu(exit_stack, attachment, suite=suite)
+    guest.write_data(0, NEW_DATA)
+    guest.run_qmp("stop")
+    time.sleep(0.5)  # The proxy has forwarded the last messages, which expect no reply.
+    kill_proxies(cluster)
+    guest.run_qmp("cont")
+    assert guest.read_data() == NEW_DATA
+    assert not list_proxy_ids(cluster)
+    restart_node(cluster, "host0")
+    assert guest.read_data() == NEW_DATA
+    assert len(list_proxy_ids(cluster)) == 1
+
+
+@pytest.mark.parametrize("suite", SUITES)
+def test_reset_and_memory_hot_plug_need_no_daemon(cluster, exit_stack, attachment, suite):
+    guest = start_qemu(exit_stack, attachment, "-m", "65544K,slots=2,maxmem=2G", suite=suite)
+    guest.write_data(0, OLD_DATA)
+    proxy_ids = list_proxy_ids(cluster)
+    cluster.run("cluster", "kill", "host0")
+    guest.submit_request(1, guest.WRITE, MIB, data=OLD_DATA)  # The reset discards it.
+    guest.start_driver()
+    guest.run_qmp("object-add", id="added", size=128 * MIB, share=True,
+                  **{"qom-type": "memory-backend-memfd"})
+    guest.run_qmp("device_add", driver="pc-dimm", memdev="added", slot=0, addr=4 * GIB)
+    guest._get_buffer_address = lambda slot: 4 * GIB
+    guest.submit_request(0, guest.WRITE, 0, data=NEW_DATA)
+    cluster.run("cluster", "start", "host0")
+    guest.wait_for_request(0)
+    assert list_proxy_ids(cluster) == proxy_ids
+    with RawNbdClient(attachment) as client:
+        assert (client.read_data(), client.read_data(MIB)) == (NEW_DATA, bytes(len(OLD_DATA)))
+
+
+@pytest.mark.parametrize("suite", SUITES)
+def test_guest_sees_resizes_during_and_after_a_detach(cluster, exit_stack, attachment, suite):
+    guest = start_qemu(exit_stack, attachment, suite=suite)
+    guest.write_data(0, NEW_DATA)
+    proxy_ids = list_proxy_ids(cluster)
+    guest.take_configuration_interrupt()
+    cluster.run("volume", "detach", "vol0")
+    for size in (2 * GIB, 3 * GIB):
+        cluster.run("volume", "resize", "vol0", "--size", size)
+        if size == 2 * GIB:
+            attach_volume(cluster, "host0")
+        wait_until(guest.take_configuration_interrupt, "the guest is notified")
+        assert int(guest.run_qtest("readl", guest._BAR + 0x2000), 16) * 512 == size
+    assert guest.read_data() == NEW_DATA
+    assert list_proxy_ids(cluster) == proxy_ids
+
+
+@pytest.mark.parametrize("has_peer", [False, True])
+def test_first_start_waits_for_a_daemon_only_beside_a_peer(cluster, exit_stack, attachment, monkeypatch,
+                                                           has_peer):
+    if has_peer:
+        attach_volume(cluster, "host1", "--standby")
+    with monkeypatch.context() as patch:
+        patch.setattr(ScriptedGuest, "start_driver", lambda guest: None)
+        guest = start_qemu(exit_stack, attachment)
+    cluster.run("cluster", "kill", "host0")
+    with ThreadPoolExecutor() as pool:
+        start = pool.submit(guest.start_driver)
+        if has_peer:
+            time.sleep(1)
+            assert not start.done()
+        else:
+            start.result(timeout=30)
+        cluster.run("cluster", "start", "host0")
+        start.result(timeout=30)
+    guest.write_data(0, NEW_DATA)
+
+
+@pytest.mark.parametrize("suite", SUITES)
+def test_dirty_log_survives_restarts(cluster, exit_stack, suite):
+    owner, standby = attach_with_standby(cluster)
+    source = start_qemu(exit_stack, owner, suite=suite)
+    destination = start_qemu(exit_stack, standby, "-incoming", "defer", suite=suite)
+    source.write_data(0, NEW_DATA)
+    start_slow_migration(cluster, source, destination)
+    assert source.read_data(slot=1) == NEW_DATA
+    for host in ("host0", "host1", "host0"):
+        cluster.run("cluster", "kill", host)
+        cluster.run("cluster", "start", host)
+    complete_migration(source, destination)
+    assert destination.read_buffer(1) == NEW_DATA
+    destination.write_data(0, OLD_DATA)
+
+
+def test_log_that_starts_during_an_outage_is_not_mistaken_for_the_previous_one(cluster, exit_stack):
+    owner, standby = attach_with_standby(cluster)
+    source = start_qemu(exit_stack, owner)
+    source.write_data(0, NEW_DATA)
+    source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
+
+    def start_migration(start):
+        start()
+        wait_until(lambda: source.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > MIB,
+                   "the buffers have been sent")
+
+    start_migration(lambda: source.run_qmp("migrate", uri="exec:cat >/dev/null"))
+    source.read_data()
+    time.sleep(1.5)  # The standby has polled.
+    destination = start_qemu(exit_stack, standby, "-incoming", "defer")
+    cluster.run("cluster", "kill", "host0")
+    source.run_qmp("migrate_cancel")
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "cancelled", "the migration ends")
+    start_migration(lambda: source.start_migration(destination, cluster.directory))
+    cluster.run("cluster", "start", "host0")
+    assert source.read_data(slot=1) == NEW_DATA
+    time.sleep(1.5)
+    cluster.run("cluster", "kill", "host0")
+    kill_proxies(cluster)
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
+    assert not destination.wait_for_resume(timeout=3), "the destination runs without the page"
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_guest_survives_an_upgrade_and_a_downgrade(cluster, exit_stack, attachment, is_paused):
+    released_executable = get_released_executable("bb4060c")
+    replace_host(cluster, "host0", released_executable)
+    guest = start_qemu(exit_stack, attachment)
+    guest.write_data(0, bytes(len(NEW_DATA)))
+    steps = [(SIDEWINDER_EXECUTABLE, 1), (SIDEWINDER_EXECUTABLE, 1), (released_executable, 0),
+             (SIDEWINDER_EXECUTABLE, 1)]
+    for index, (executable, proxy_count) in enumerate(steps):
+        data = bytes([index + 1]) * len(NEW_DATA)
+        if is_paused:
+            guest.run_qmp("stop")
+        cluster.run("cluster", "stop", "host0")
+        guest.submit_request(0, guest.WRITE, 0, data=data)
+        start_host(cluster, "host0", executable)
+        guest.run_qmp("cont")
+        guest.wait_for_request(0)
+        assert guest.read_data(slot=1) == data
+        assert len(list_proxy_ids(cluster)) == proxy_count
+
+
+@pytest.mark.parametrize("released_host", ["host0", "host1"])
+def test_guest_migrates_to_and_from_a_released_host(cluster, exit_stack, released_host):
+    replace_host(cluster, released_host, get_released_executable("bb4060c"))
+    owner, standby = attach_with_standby(cluster)
+    source = start_qemu(exit_stack, owner)
+    destination = start_qemu(exit_stack, standby, "-incoming", "defer")
+    source.write_data(0, NEW_DATA)
+    start_slow_migration(cluster, source, destination)
+    assert source.read_data(slot=1) == NEW_DATA
+    restart_node(cluster, "host1" if released_host == "host0" else "host0")
+    complete_migration(source, destination)
+    source.kill()
+    assert destination.read_buffer(1) == NEW_DATA
+    destination.write_data(0, OLD_DATA)
+    assert destination.read_data(slot=1) == OLD_DATA
+
+
+def send_message(connection, message_type, payload=b"", descriptors=()):
+    socket.send_fds(connection, [struct.pack("III", message_type, 1, len(payload)) + payload], descriptors)
+
+
+def add_too_many_regions(connection):
+    with open(os.memfd_create("memory"), "wb") as memory:
+        memory.truncate(4096)
+        for address in range(0, 513 * 4096, 4096):
+            send_message(connection, ADD_MEM_REG, struct.pack("5Q", 0, address, 4096, address, 0),
+                         [memory.fileno()])
+
+
+@pytest.mark.parametrize("is_daemon_down", [False, True])
+def test_invalid_message_ends_only_its_connection(cluster, exit_stack, attachment, is_daemon_down):
+    for send_input in (lambda connection: send_message(connection, PROXY_STATE, bytes(16)),
+                       lambda connection: send_message(connection, 99),
+                       lambda connection: send_message(connection, SET_VRING_NUM, struct.pack("II", 256, 1)),
+                       lambda connection: send_message(connection, SET_VRING_NUM, b"x"),
+                       lambda connection: connection.sendall(struct.pack("III", GET_FEATURES, 1, GIB)),
+                       add_too_many_regions):
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(30)
+            wait_until(lambda: connection.connect_ex(attachment["vhost_user_socket_path"]) == 0, "it listens")
+            send_message(connection, GET_FEATURES)
+            assert len(connection.recv(20)) == 20
+            if is_daemon_down:
+                cluster.run("cluster", "kill", "host0")
+            send_input(connection)
+            assert connection.recv(1) == b""
+        wait_until(lambda: not list_proxy_ids(cluster), "the proxy exits")
+        if is_daemon_down:
+            cluster.run("cluster", "start", "host0")
+    start_qemu(exit_stack, attachment).write_data(0, NEW_DATA)
