@@ -65,6 +65,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Hypervisor versions, NBD disconnects and serials](hypervisors.md)
 - [Host daemon](host-daemon.md)
 - [Live migration](live-migration.md)
+- [Which QEMU may open which volume](guest-confinement.md)
 
 ## Control plane
 

@@ -3,6 +3,10 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/sidewinder)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/sidewinder RENAME copyright)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sidewinder.conf)
 install(FILES apparmor/sidewinder-guest DESTINATION share/sidewinder/apparmor)
+install(PROGRAMS libvirt/guest_access.py DESTINATION sbin RENAME sidewinder-guest-access)
+# AppArmor lets libvirtd run the programs of /usr/sbin unconfined.
+file(CREATE_LINK /usr/sbin/sidewinder-guest-access ${CMAKE_CURRENT_BINARY_DIR}/libvirt-hook SYMBOLIC)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/libvirt-hook DESTINATION /etc/libvirt/hooks/qemu.d RENAME sidewinder)
 
 # The arguments after `role` are lines of the section [Service]. `unit_settings` extends the section [Unit].
 function(install_systemd_unit role)
@@ -28,7 +32,7 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Mirrored network block volumes that keep 
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, python3")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst)
 include(CPack)

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/status_macros.h"
+#include "host/guest_access.h"
 #include "host/private_directory.h"
 #include "protocol/disk_serial.h"
 #include "service/files.h"
@@ -152,7 +153,9 @@ bool GuestSockets::HasClient() const {
 
 void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session) {
   constexpr size_t kMaxWaitingClientCount = 2 * NbdServer::kMaxConnectionCount;
-  if (waiting_client_count_ == kMaxWaitingClientCount) return;
+  if (waiting_client_count_ == kMaxWaitingClientCount ||
+      !HasGuestAccess(GetPeerProcess(socket.get()).process_id, attachment_.assignment().layout()))
+    return;
   ++waiting_client_count_;
   attachment_.router().SynchronizeWithPeer(admission_scope_.Bind(
       [this, socket = std::move(socket), start_session = std::move(start_session)]() mutable {

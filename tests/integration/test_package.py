@@ -94,6 +94,11 @@ def test_host_unit_stops_after_libvirt_guests(package_root):
     assert {"libvirtd.service", "libvirt-guests.service"} <= set(later_units.split())
 
 
+def test_package_has_libvirt_hook(package_root):
+    program = os.readlink(package_root / "etc/libvirt/hooks/qemu.d/sidewinder")
+    assert "before a hot plug" in subprocess.check_output([f"{package_root}{program}", "--help"], text=True)
+
+
 def test_installation_lets_libvirt_guests_open_sockets(package_root, tmp_path):
     for package in ("apparmor", "libvirt-daemon-system"):
         subprocess.run(["apt-get", "-qq", "download", package], cwd=tmp_path, check=True)
