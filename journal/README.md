@@ -19,6 +19,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 
 ## Protocol
 
+- [The identity of a cluster](cluster-identity.md)
 - [Membership with moves and tentative records](membership.md)
 - [Declarations of loss and the inconsistent flag](declared-loss.md)
 - [Old state files, copies of etcd, and the states of recovery](recovery-states.md)

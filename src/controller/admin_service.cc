@@ -2,6 +2,7 @@
 #include "controller/grpc_services.h"
 #include "controller/operations/access_operations.h"
 #include "controller/operations/attachment_operations.h"
+#include "controller/operations/cluster_identity.h"
 #include "controller/operations/maintenance_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/orphaned_replicas.h"
@@ -15,6 +16,13 @@ namespace sidewinder {
 namespace {
 
 namespace admin = pb::admin;
+
+absl::StatusOr<admin::Volume> CreateBoundVolume(const ControllerContext& context,
+                                                const admin::CreateVolumeRequest& request) {
+  absl::StatusOr<admin::Volume> volume = CreateVolume(context, request);
+  if (volume.ok()) BindFirstVolume(context, request.name());
+  return volume;
+}
 
 // Defines the handler of one method. `expression` sees `context` and `request`, and runs only for the admin
 // role.
@@ -32,7 +40,7 @@ class AdminService final : public admin::AdminService::Service {
   explicit AdminService(Controller& controller)
       : context_(controller.context()), session_(controller.session()) {}
 
-  SW_ADMIN_METHOD(CreateVolume, CreateVolumeRequest, Volume, sidewinder::CreateVolume(context, request))
+  SW_ADMIN_METHOD(CreateVolume, CreateVolumeRequest, Volume, CreateBoundVolume(context, request))
   SW_ADMIN_METHOD(AttachVolume, AttachVolumeRequest, Volume, sidewinder::AttachVolume(context, request))
   SW_ADMIN_METHOD(HandOverVolume, HandOverVolumeRequest, Volume, sidewinder::HandOverVolume(context, request))
   SW_ADMIN_METHOD(DetachVolume, DetachVolumeRequest, Volume, sidewinder::DetachVolume(context, request))

@@ -3,6 +3,7 @@
 #include "controller/access_authority.h"
 #include "controller/environment.h"
 #include "controller/events.h"
+#include "controller/foreign_node_log.h"
 #include "controller/node_client.h"
 #include "controller/replica_reserver.h"
 #include "controller/storage/record_store.h"
@@ -20,6 +21,7 @@ struct ControllerContext {
   NodeClient& nodes;
   ReplicaReserver& reserver;
   const AccessAuthority& access;
+  ForeignNodeLog& foreign_nodes;
   std::string actor = kAutomaticActor;  // On whose behalf the operation runs.
 };
 

@@ -31,6 +31,7 @@ class Controller {
   NodeClient nodes_;
   ReplicaReserver reserver_;
   AccessAuthority access_;
+  ForeignNodeLog foreign_nodes_;
   const ControllerContext context_;
   ControllerSession session_;
   WorkQueue reconciliation_queue_{NodeClient::kFanOut};

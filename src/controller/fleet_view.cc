@@ -256,8 +256,9 @@ absl::StatusOr<admin::ClusterStatus> FleetView::GetStatus(Freshness freshness) c
   const auto controllers = cache_.ReadIndex(std::mem_fn(&FleetIndex::controllers));
   pb::TrafficRates traffic;
   for (const auto& [name, controller] : controllers) AddTraffic(traffic, controller.record.traffic());
-  admin::ClusterStatus status =
-      SummarizeFleet(cache_.TakeSnapshot(), policy_, {etcd_status, DescribeTraffic(traffic)});
+  admin::ClusterStatus status = SummarizeFleet(
+      cache_.TakeSnapshot(), policy_,
+      {etcd_status, DescribeTraffic(traffic), cache_.ListRefusedEtcdMembers(), foreign_nodes_.ListNodes()});
   status.set_refreshed(freshness == Freshness::kLive && etcd_status.ok());
   status.set_leader(cache_.ReadIndex(std::mem_fn(&FleetIndex::GetLeader)));
   for (const auto& [name, controller] : controllers) {

@@ -22,7 +22,10 @@ struct LiveVolume {
 class FleetView {
  public:
   explicit FleetView(const ControllerContext& context)
-      : policy_(context.policy), cache_(context.cache), nodes_(context.nodes) {}
+      : policy_(context.policy),
+        cache_(context.cache),
+        nodes_(context.nodes),
+        foreign_nodes_(context.foreign_nodes) {}
 
   // Never asks the nodes.
   absl::StatusOr<pb::admin::ClusterStatus> GetStatus(Freshness freshness) const;
@@ -57,6 +60,7 @@ class FleetView {
   const ControlPolicy& policy_;
   const FleetCache& cache_;
   NodeClient& nodes_;
+  ForeignNodeLog& foreign_nodes_;
 };
 
 }  // namespace sidewinder

@@ -5,6 +5,7 @@
 #include "proto/access.grpc.pb.h"
 #include "proto/host.grpc.pb.h"
 #include "proto/server.grpc.pb.h"
+#include "service/cluster_binding.h"
 
 namespace sidewinder {
 namespace {
@@ -68,6 +69,8 @@ std::shared_ptr<grpc::Channel> GrpcNodeTransport::GetChannel(const Identity& nod
 absl::Status GrpcNodeTransport::SendCall(const NodeCall& call) {
   const std::shared_ptr<grpc::Channel> channel = GetChannel(call.node, call.address);
   grpc::ClientContext context;
+  BindClusterId(call.cluster_id);
+  AddCallerClusterId(context, GetClusterId());
   context.set_deadline(std::chrono::system_clock::now() + call.timeout);
   std::unique_lock lock(mutex_);
   if (is_cancelled_) return absl::CancelledError("the controller is stopping");

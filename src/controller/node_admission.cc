@@ -7,16 +7,21 @@
 #include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "base/units.h"
+#include "service/cluster_binding.h"
 
 namespace sidewinder {
 
-absl::Status NodeAdmission::AuthorizeNode(const grpc::ServerContextBase& call, const Identity& node) {
+absl::Status NodeAdmission::AuthorizeNode(const grpc::ServerContextBase& call, const Identity& node,
+                                          ClusterClaim claim) {
   SW_RETURN_IF_ERROR(context_.access.RefreshRevocationList());
   const std::string role = GetRoleName(node.role);
   absl::Status status = RequireNode(call, node.role, node.name);
   // In plaintext there is no certificate, but a removed node must stay out too.
   if (status.ok()) status = CheckNotRevoked({.name = node.name, .role = role});
-  if (status.ok()) return ValidateName(role, node.name);
+  if (status.ok()) {
+    SW_RETURN_IF_ERROR(ValidateName(role, node.name));
+    return CheckCluster(call, node, std::move(claim));
+  }
   if (const std::optional<Identity> peer = GetPeerIdentity(call)) {
     constexpr size_t kMaxReasonLength = 256;
     RecordRefusal(*peer, absl::CEscape(status.message().substr(0, kMaxReasonLength)));
@@ -25,8 +30,8 @@ absl::Status NodeAdmission::AuthorizeNode(const grpc::ServerContextBase& call, c
 }
 
 absl::Status NodeAdmission::AuthorizeDaemon(const grpc::ServerContextBase& call, const Identity& node,
-                                            uint64_t instance_id) {
-  SW_RETURN_IF_ERROR(AuthorizeNode(call, node));
+                                            uint64_t instance_id, ClusterClaim claim) {
+  SW_RETURN_IF_ERROR(AuthorizeNode(call, node, std::move(claim)));
   const uint64_t registered_id = context_.cache.ReadIndex([&](const FleetIndex& index) -> uint64_t {
     if (node.role == Role::kHost) {
       const pb::HostRegistration* host = index.topology().FindHost(node.name);
@@ -52,6 +57,18 @@ absl::Status NodeAdmission::AuthorizeDaemon(const grpc::ServerContextBase& call,
       GetRoleName(node.role), node.name);
   RecordLimitedEvent(node, {.kind = "duplicate_refused", .detail = reason});
   return absl::AlreadyExistsError(reason);
+}
+
+absl::Status NodeAdmission::CheckCluster(const grpc::ServerContextBase& call, const Identity& node,
+                                         ClusterClaim claim) {
+  if (const ClusterId caller_id = GetCallerClusterId(call).value_or(0); caller_id != 0)
+    claim.cluster_ids = {caller_id};
+  absl::Status status = CheckClusterClaim(context_, claim);
+  if (!absl::IsFailedPrecondition(status)) return status;
+  context_.foreign_nodes.AddNode(fmt::format("{} {} with cluster_id={}", GetRoleName(node.role), node.name,
+                                             FormatClusterId(*claim.cluster_ids.begin())));
+  // Any other code would keep the node from its other controllers, or make it give up a volume.
+  return absl::UnavailableError(status.message());
 }
 
 void NodeAdmission::RecordRefusal(const Identity& node, const std::string& reason) {

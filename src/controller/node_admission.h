@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/context.h"
+#include "controller/operations/cluster_identity.h"
 #include "service/event_limiter.h"
 #include "service/rpc.h"
 
@@ -11,17 +12,20 @@ class NodeAdmission {
  public:
   explicit NodeAdmission(const ControllerContext& context) : context_(context) {}
 
-  // Fails unless the caller's certificate names `node`, and neither has been revoked.
-  absl::Status AuthorizeNode(const grpc::ServerContextBase& call, const Identity& node);
+  // Fails unless the caller's certificate names `node`, neither has been revoked, and it is of no other
+  // cluster. The cluster id in the metadata of `call` replaces those of `claim`.
+  absl::Status AuthorizeNode(const grpc::ServerContextBase& call, const Identity& node,
+                             ClusterClaim claim = {});
 
   // As AuthorizeNode, and AlreadyExists if a daemon other than `instance_id` answers at the registered
   // address of `node`. Asking it instead of waiting for a lease to expire keeps restarts fast.
   absl::Status AuthorizeDaemon(const grpc::ServerContextBase& call, const Identity& node,
-                               uint64_t instance_id);
+                               uint64_t instance_id, ClusterClaim claim = {});
 
   void RecordRefusal(const Identity& node, const std::string& reason);
 
  private:
+  absl::Status CheckCluster(const grpc::ServerContextBase& call, const Identity& node, ClusterClaim claim);
   void RecordLimitedEvent(const Identity& node, const EventFields& fields);
 
   const ControllerContext& context_;

@@ -45,7 +45,10 @@ absl::StatusOr<Reply> NodeClient::CallNode(const Identity& node, NodeMethod meth
   if (address.empty()) address = GetAddress(node);
   if (address.empty()) return MakeNotFoundError(GetRoleName(node.role), node.name);
   Reply reply;
-  const absl::Status status = transport_.SendCall({node, address, method, request, reply, timeout});
+  const ClusterId cluster_id =
+      cache_.ReadIndex([](const FleetIndex& index) { return index.topology().cluster.cluster_id(); });
+  const absl::Status status =
+      transport_.SendCall({node, address, method, request, reply, timeout, cluster_id});
   reply.DiscardUnknownFields();  // Parts of it may be stored; see policy/node_claims.h.
   if (status.ok()) return reply;
   return absl::Status(status.code(), fmt::format("{} {}{}: {}", GetRoleName(node.role), node.name,

@@ -3,6 +3,7 @@
 #include "controller/operations/node_requests.h"
 #include "policy/node_claims.h"
 #include "proto/node.grpc.pb.h"
+#include "service/cluster_binding.h"
 
 namespace sidewinder {
 namespace {
@@ -10,24 +11,37 @@ namespace {
 class NodeService final : public pb::NodeService::Service {
  public:
   explicit NodeService(Controller& controller)
-      : admission_(controller.context()),
+      : context_(controller.context()),
+        admission_(context_),
         handler_(controller, std::bind_front(&NodeAdmission::RecordRefusal, &admission_)) {}
 
   grpc::Status SendHostHeartbeat(grpc::ServerContext* call, const pb::HostHeartbeat* request,
                                  pb::HeartbeatReply* reply) override {
-    return ServeCall(AuthorizeRegistration(*call, Role::kHost, request->registration()),
-                     &NodeRequestHandler::HandleHostHeartbeat, *request, reply);
+    grpc::Status status = ServeCall(
+        AuthorizeRegistration(*call, Role::kHost, request->registration(), {.host_heartbeat = request}),
+        &NodeRequestHandler::HandleHostHeartbeat, *request, reply);
+    reply->set_cluster_id(FindClusterId(context_.cache));
+    return status;
   }
 
   grpc::Status SendServerHeartbeat(grpc::ServerContext* call, const pb::ServerHeartbeat* request,
                                    pb::HeartbeatReply* reply) override {
-    return ServeCall(AuthorizeRegistration(*call, Role::kServer, request->registration()),
-                     &NodeRequestHandler::HandleServerHeartbeat, *request, reply);
+    const ClusterClaim claim{
+        .cluster_ids = {request->disk_cluster_ids().begin(), request->disk_cluster_ids().end()},
+        .server_heartbeat = request};
+    grpc::Status status =
+        ServeCall(AuthorizeRegistration(*call, Role::kServer, request->registration(), claim),
+                  &NodeRequestHandler::HandleServerHeartbeat, *request, reply);
+    if (status.ok()) CreateClusterIdIfDue(context_, request->registration().name()).IgnoreError();
+    reply->set_cluster_id(FindClusterId(context_.cache));
+    return status;
   }
 
   grpc::Status ProbeController(grpc::ServerContext* call, const pb::ProbeControllerRequest* request,
                                pb::NodeReply*) override {
-    const absl::Status authorization = RequireNode(*call, Role::kHost, request->host());
+    absl::Status authorization = RequireNode(*call, Role::kHost, request->host());
+    if (IsForeignCluster(GetCallerClusterId(*call).value_or(0)))
+      authorization.Update(absl::UnavailableError("the controller belongs to another cluster"));
     return ToGrpcStatus(authorization.ok() ? handler_.ProbeController() : authorization);
   }
 
@@ -82,8 +96,8 @@ class NodeService final : public pb::NodeService::Service {
 
   template <typename Registration>
   absl::Status AuthorizeRegistration(const grpc::ServerContext& call, Role role,
-                                     const Registration& registration) {
-    return admission_.AuthorizeDaemon(call, {registration.name(), role}, registration.instance_id());
+                                     const Registration& registration, const ClusterClaim& claim) {
+    return admission_.AuthorizeDaemon(call, {registration.name(), role}, registration.instance_id(), claim);
   }
 
   absl::Status AuthorizeHost(const grpc::ServerContext& call, const pb::VolumeCaller& caller) {
@@ -94,6 +108,7 @@ class NodeService final : public pb::NodeService::Service {
     return admission_.AuthorizeDaemon(call, {caller.host(), Role::kHost}, caller.instance_id());
   }
 
+  const ControllerContext& context_;
   NodeAdmission admission_;
   NodeRequestHandler handler_;
 };

@@ -4,6 +4,7 @@
 
 #include "absl/status/status.h"
 #include "base/time.h"
+#include "base/types.h"
 #include "service/identity.h"
 
 namespace sidewinder {
@@ -34,6 +35,7 @@ struct NodeCall {
   const google::protobuf::Message& request;
   google::protobuf::Message& reply;
   Duration timeout;
+  ClusterId cluster_id;  // As the cache has it.
 };
 
 // Carries blocking calls to hosts and servers. Thread-safe.

@@ -19,10 +19,11 @@ constexpr size_t kMaxEventsPerCall = 100;
 }  // namespace
 
 HostHeartbeatSender::HostHeartbeatSender(const HostContext& context, AttachmentRegistry& registry,
-                                         RevocationFile& revocations)
+                                         RevocationFile& revocations, ClusterBinding& binding)
     : context_(context),
       registry_(registry),
       revocations_(revocations),
+      binding_(binding),
       thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
 
 void HostHeartbeatSender::RunLoop(const std::stop_token& stop_token) {
@@ -48,6 +49,9 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
   const auto reply =
       context_.rpc.controllers.Call(&pb::NodeService::Stub::SendHostHeartbeat, heartbeat, kCallTimeout);
   if (!reply.ok()) return reply.status();
+  SW_RETURN_IF_ERROR(binding_.AcceptReply(reply->cluster_id()));
+  if (std::exchange(stored_cluster_id_, GetClusterId()) != GetClusterId())
+    registry_.VisitAllVolumes([](VolumeId, ExportedVolume& volume) { volume.StoreClusterId(); });
   position_file_.StorePosition(reply->etcd_position());
   revocations_.ApplyReply(*reply);
   if (const auto& grants = reply->signed_grants(); !grants.empty()) {

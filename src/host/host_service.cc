@@ -6,6 +6,7 @@
 
 #include "attachment/removal_call.h"
 #include "protocol/messages.h"
+#include "service/cluster_binding.h"
 #include "service/rpc.h"
 
 namespace sidewinder {
@@ -51,7 +52,7 @@ absl::StatusOr<Result> RunOperation(
 }
 
 grpc::Status RequireController(const grpc::ServerContext& context) {
-  return ToGrpcStatus(RequireRole(context, {Role::kController}));
+  return ToGrpcStatus(RequireOwnController(context));
 }
 
 }  // namespace

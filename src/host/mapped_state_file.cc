@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/cluster_id.h"
 #include "base/status_macros.h"
 #include "base/time.h"
 #include "runtime/file_descriptor.h"
@@ -104,6 +105,7 @@ absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Create(const s
   std::atomic_signal_fence(std::memory_order_seq_cst);
   header = MakeHeader(boot_id);
   (*file)->EraseMarks();
+  (*file)->content_.set_cluster_id(GetClusterId());
   (*file)->StoreAssignment(assignment);
   return file;
 }
@@ -117,6 +119,10 @@ absl::StatusOr<std::unique_ptr<MappedStateFile>> MappedStateFile::Open(const std
     return MakeInvalidFileError(path, "has the wrong size");
   auto file = MapFile(path, descriptor.get());
   if (file.ok() && !(*file)->LoadContent()) return MakeInvalidFileError(path, "fails its checksum");
+  if (file.ok() && IsForeignCluster((*file)->content_.cluster_id())) {
+    return absl::AlreadyExistsError(
+        DescribeClusterMismatch("state file " + path.string(), (*file)->content_.cluster_id(), "this host"));
+  }
   if (file.ok() && (*file)->IsCopy()) return MakeInvalidFileError(path, "is a copy");
   return file;
 }
@@ -149,6 +155,11 @@ void MappedStateFile::StoreWriters(const pb::StoredWriters& writers) {
 
 void MappedStateFile::StoreSignedGrant(const std::string& signed_grant) {
   content_.set_signed_grant(signed_grant);
+  StoreContent();
+}
+
+void MappedStateFile::StoreClusterId() {
+  content_.set_cluster_id(GetClusterId());
   StoreContent();
 }
 

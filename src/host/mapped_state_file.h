@@ -21,8 +21,9 @@ class MappedStateFile final : public AttachmentStateFile {
   static absl::StatusOr<std::unique_ptr<MappedStateFile>> Create(const std::filesystem::path& path,
                                                                  std::string_view boot_id,
                                                                  const pb::Assignment& assignment);
-  // Returns DataLoss if the file is invalid (incomplete, corrupt, a copy or from another boot), and
-  // Unimplemented for an unknown format version. Does not modify the file.
+  // Returns DataLoss if the file is invalid (incomplete, corrupt, a copy or from another boot),
+  // AlreadyExists if it belongs to another cluster than the process, and Unimplemented for an unknown format
+  // version. Does not modify the file.
   static absl::StatusOr<std::unique_ptr<MappedStateFile>> Open(const std::filesystem::path& path,
                                                                std::string_view boot_id);
   static absl::Status RemoveFiles(const std::filesystem::path& path);
@@ -35,6 +36,8 @@ class MappedStateFile final : public AttachmentStateFile {
   void StoreWriters(const pb::StoredWriters& writers) override;
   // Requires at most kMaxSignedGrantSize.
   void StoreSignedGrant(const std::string& signed_grant);
+  // Stores that of the process.
+  void StoreClusterId();
   void StoreEvent(const pb::Event& event);
   void EraseEvents(const std::set<uint64_t>& event_ids);
   absl::Status RemoveFile() { return RemoveFiles(path_); }

@@ -22,6 +22,7 @@ constexpr auto kSocketDirectoryPermissions = static_cast<std::filesystem::perms>
 
 absl::Status ServeVolumes(const HostContext& context, AddressCache& address_cache) {
   RevocationFile revocations(context.config.run_directory, context.config.node);
+  ClusterBinding binding(context.config.run_directory, context.reports.heartbeat_trigger());
   // Guests come first, and need nothing that starts later.
   AttachmentRegistry registry(context);
   SW_RETURN_IF_ERROR(registry.RestoreAttachments());
@@ -33,7 +34,7 @@ absl::Status ServeVolumes(const HostContext& context, AddressCache& address_cach
       const auto rpc_server,
       context.rpc.transport.StartServer(node.rpc.listen_address, {&service, instance_service.get()}));
 
-  HostHeartbeatSender heartbeat_sender(context, registry, revocations);
+  HostHeartbeatSender heartbeat_sender(context, registry, revocations, binding);
   const absl::Cleanup cancel_calls = [&] { context.rpc.controllers.CancelCalls(); };
 
   const auto collect_metrics = [&](MetricsWriter& writer) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/cluster_id.h"
 #include "base/status_macros.h"
 #include "host/private_directory.h"
 #include "service/files.h"
@@ -29,6 +30,8 @@ absl::StatusOr<std::vector<std::unique_ptr<MappedStateFile>>> StateDirectory::Lo
     auto file = MappedStateFile::Open(path, boot_id_);
     if (absl::IsDataLoss(file.status())) {
       invalid_files.emplace_back(path, file.status().message());
+    } else if (absl::IsAlreadyExists(file.status())) {
+      spdlog::error("{}; ignoring the file", std::string(file.status().message()));
     } else if (!file.ok()) {
       return file.status();
     } else if (path.filename() == GetFilePath((*file)->content().assignment()).filename()) {
@@ -38,6 +41,14 @@ absl::StatusOr<std::vector<std::unique_ptr<MappedStateFile>>> StateDirectory::Lo
     }
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot list run_directory " + path_.string());
+  // Only a host that has lost its own record of the id is not bound yet.
+  for (const auto& file : files) {
+    if (BindClusterId(file->content().cluster_id())) continue;
+    return absl::FailedPreconditionError(
+        DescribeClusterMismatch("state file " + GetFilePath(file->content().assignment()).string(),
+                                file->content().cluster_id(), "another one") +
+        "; remove those of the other cluster");
+  }
 
   for (const auto& [path, reason] : invalid_files) {
     spdlog::warn("{}; deleting it", reason);

@@ -13,8 +13,8 @@ class StateDirectory {
  public:
   static absl::StatusOr<StateDirectory> Open(const std::filesystem::path& path);
 
-  // Returns the valid state files and deletes the invalid ones. If a file is unreadable or has an unknown
-  // format version, fails and changes nothing.
+  // Returns the valid state files and deletes the invalid ones. Ignores those of another cluster. If a file
+  // is unreadable or has an unknown format version, fails and changes nothing.
   absl::StatusOr<std::vector<std::unique_ptr<MappedStateFile>>> LoadFiles() const;
 
   // Thread-safe.

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/cluster_id.h"
 #include "policy/etcd_restart.h"
 #include "policy/outage_tracker.h"
 #include "policy/placement.h"
@@ -37,6 +38,9 @@ enum Check {
   kRestoreSearchPending,
   kEtcdRestartUnconfirmed,
   kEtcdUnavailable,
+  kForeignEtcdMember,
+  kForeignNode,
+  kForeignDisk,
   kVolumeDegraded,
   kServerDown,
   kServerStalled,
@@ -93,6 +97,12 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "start the server, or run `controller confirm-etcd` if etcd's data was not replaced by a copy"},
     {"ETCD_UNAVAILABLE", HealthCheck::WARNING, "etcd does not answer, so attaches, rejoins and repairs wait",
      "restore a majority of the etcd members"},
+    {"FOREIGN_ETCD_MEMBER", HealthCheck::WARNING, "etcd endpoints of another cluster, which are not used",
+     "add the member to this cluster's etcd again, or correct etcd_endpoints"},
+    {"FOREIGN_NODE", HealthCheck::WARNING, "nodes of another cluster, which are refused",
+     "correct `controllers` on those nodes; if etcd has lost its data, run `controller declare-restore`"},
+    {"FOREIGN_DISK", HealthCheck::WARNING, "disks of another cluster, which are not used",
+     "return the disk to its cluster, or erase it"},
     {"VOLUME_DEGRADED", HealthCheck::WARNING, "volumes with one in-sync replica",
      "restore the server, or wait for the resync or rebuild; `volume show` says if that cannot start"},
     {"SERVER_DOWN", HealthCheck::WARNING, "servers down", "start the server, or declare it lost"},
@@ -215,7 +225,9 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
     findings.AddIf(report.remapped_block_count() > 0, kDiskBadBlocks, name);
     findings.AddIf(!report.damaged_replica_ids().empty(), kDiskDamaged, name);
     findings.AddIf(report.lacks_checksum_space(), kDiskUnprotected, name);
-    findings.AddIf(has_failed, report.is_out_of_space() ? kBackingStoreFull : kDiskFailed, name);
+    findings.AddIf(report.is_foreign(), kForeignDisk, name);
+    findings.AddIf(has_failed && !report.is_foreign(),
+                   report.is_out_of_space() ? kBackingStoreFull : kDiskFailed, name);
     findings.AddIf(report.allocated_bytes() > kNearlyFullFraction * report.capacity_bytes(), kDiskNearlyFull,
                    name);
     findings.AddIf(report.allocated_bytes() > kFullDiskFraction * report.capacity_bytes(), kDiskFull, name);
@@ -300,6 +312,11 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
                  absl::IsResourceExhausted(observations.etcd_status) ? kEtcdFull : kEtcdUnavailable);
   findings.AddIf(observations.traffic.oldest_wait_microseconds() > kMaxGuestWaitMicroseconds,
                  kGuestIoDelayed);
+  for (const std::string& member : observations.foreign_etcd_members)
+    findings.AddIf(true, kForeignEtcdMember, member);
+  for (const std::string& node : observations.foreign_nodes) findings.AddIf(true, kForeignNode, node);
+  if (topology.cluster.cluster_id() != 0)
+    status.set_cluster_id(FormatClusterId(topology.cluster.cluster_id()));
   *status.mutable_traffic() = observations.traffic;
   findings.WriteChecks(status);
   return status;

@@ -15,6 +15,8 @@ pb::admin::Server DescribeServer(const pb::ServerRecord& server, const Topology&
 struct ControllerObservations {
   absl::Status etcd_status;  // ResourceExhausted if etcd is over its quota.
   pb::admin::Traffic traffic;
+  std::vector<std::string> foreign_etcd_members;
+  std::vector<std::string> foreign_nodes;
 };
 
 // Fills the counts, the capacity, the traffic and the health checks.

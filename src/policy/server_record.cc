@@ -46,6 +46,7 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
   summary.set_is_out_of_space(disk.is_out_of_space());
   summary.set_is_being_checked(disk.is_being_checked());
   summary.set_is_path_lost(disk.is_path_lost());
+  summary.set_is_foreign(disk.is_foreign());
   summary.set_is_read_only(disk.is_read_only());
   return summary;
 }

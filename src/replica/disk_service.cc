@@ -8,12 +8,14 @@
 #include "replica/missing_disk_connection.h"
 #include "replica/replica_copier.h"
 #include "replica/store_mounter.h"
+#include "spdlog/spdlog.h"
 
 namespace sidewinder {
 namespace {
 
 // Only a mount shows whether a disk that lacked space or spare blocks has recovered.
 constexpr Duration kSpaceRemountInterval = 60s;
+constexpr Duration kClusterIdRetryInterval = 60s;
 
 void ReportIntegrity(const Store& store, pb::DiskReport& report) {
   const StoreUsage usage = store.GetUsage();
@@ -40,7 +42,8 @@ class DiskServiceImpl final : public DiskService {
         device_(loop, disk),
         disk_(loop, device_, group.shared_queue(), member_.accounting),
         mounter_(loop, disk_, device_, options_.server, options_.bandwidth_bytes_per_second,
-                 options_.check_blank_disk, options_.allows_read_only_mount, options_.unix_time,
+                 options_.check_blank_disk, options_.check_cluster, options_.allows_read_only_mount,
+                 options_.unix_time,
                  [this, callback =
                             std::move(mount_callback)](absl::StatusOr<std::unique_ptr<Store>> store) mutable {
                    mount_error_ = store.ok() ? StartServing(*std::move(store)) : store.status();
@@ -152,6 +155,18 @@ class DiskServiceImpl final : public DiskService {
       const auto entry = generations.find(replica->metadata().volume_id());
       if (entry != generations.end()) replica->ConfirmGeneration(entry->second);
     }
+  }
+
+  void StoreClusterId(ClusterId cluster_id) override {
+    if (!IsMounted() || mounted_->store->GetIdentity().cluster_id != 0 ||
+        loop_.GetTime() < cluster_id_retry_time_)
+      return;
+    cluster_id_retry_time_ = loop_.GetTime() + kClusterIdRetryInterval;
+    mounted_->store->StoreClusterId(
+        cluster_id, [disk_index = options_.disk_index](const absl::Status& status) {
+          if (!status.ok())
+            spdlog::warn("disk {} has not stored its cluster_id: {}", disk_index, status.ToString());
+        });
   }
 
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) override {
@@ -270,6 +285,7 @@ class DiskServiceImpl final : public DiskService {
   StoreMounter mounter_;
   absl::Status mount_error_;
   MonotonicTime mount_time_;
+  MonotonicTime cluster_id_retry_time_;
   std::optional<uint64_t> free_space_;  // At a mount that found the file system full.
   std::optional<MountedDisk> mounted_;
   std::optional<ReplicaCopier> copier_;

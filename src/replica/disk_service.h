@@ -14,6 +14,7 @@
 #include "replica/access_guard.h"
 #include "replica/disk_group.h"
 #include "replica/generation_store.h"
+#include "store/store.h"
 
 namespace sidewinder {
 
@@ -28,6 +29,7 @@ struct DiskServiceOptions {
   std::function<void()> state_change_handler;
   // Runs before a disk is formatted. An error prevents that.
   std::function<void(StatusCallback)> check_blank_disk = [](StatusCallback done) { done(absl::OkStatus()); };
+  DiskClusterCheck check_cluster;  // See MountOptions.
   // Set by an owner that follows NeedsRemount. A disk that fails writes is then mounted for reading.
   bool allows_read_only_mount = false;
   // The free bytes of the file system below the disk.
@@ -68,6 +70,9 @@ class DiskService {
   // Takes HeartbeatReply.generations, and lets hosts open the replicas that waited for them. Has no effect
   // before the mount.
   virtual void ConfirmGenerations(const GenerationMap& generations) = 0;
+
+  // Stores `cluster_id` on a mounted disk that has none. After an error, calls have no effect for a while.
+  virtual void StoreClusterId(ClusterId cluster_id) = 0;
 
   // proto/server.proto states the contracts of these four. They ignore `disk_id`.
   virtual void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) = 0;

@@ -34,12 +34,14 @@ uint64_t DecodeReplicaSize(const std::string& encoded_metadata) {
 }  // namespace
 
 StoreMounter::StoreMounter(EventLoop& loop, Disk& disk, WriteProtectableDisk& device, std::string server,
-                           uint64_t bandwidth, BlankDiskCheck check_blank_disk, bool allows_read_only,
-                           Duration unix_time, ResultCallback<std::unique_ptr<Store>> callback)
+                           uint64_t bandwidth, BlankDiskCheck check_blank_disk,
+                           DiskClusterCheck check_cluster, bool allows_read_only, Duration unix_time,
+                           ResultCallback<std::unique_ptr<Store>> callback)
     : loop_(loop),
       disk_(disk),
       device_(device),
       options_{.server = std::move(server),
+               .check_cluster = std::move(check_cluster),
                .accepts_unreadable_journal = false,
                .min_mount_count =
                    static_cast<uint32_t>(std::clamp<int64_t>(unix_time / 1s, 1, kMaxClockMountCount)),

@@ -19,8 +19,8 @@ class StoreMounter {
   // If `bandwidth` is 0, the format stores a measured value. `callback` gets the errors of MountStore.
   // `device` lies below `disk`.
   StoreMounter(EventLoop& loop, Disk& disk, WriteProtectableDisk& device, std::string server,
-               uint64_t bandwidth, BlankDiskCheck check_blank_disk, bool allows_read_only, Duration unix_time,
-               ResultCallback<std::unique_ptr<Store>> callback);
+               uint64_t bandwidth, BlankDiskCheck check_blank_disk, DiskClusterCheck check_cluster,
+               bool allows_read_only, Duration unix_time, ResultCallback<std::unique_ptr<Store>> callback);
 
   bool IsReadOnly() const { return options_.is_read_only; }
   // Not OK if the mount is read-only for lack of space or of spare blocks.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "proto/access.grpc.pb.h"
+#include "service/cluster_binding.h"
 
 namespace sidewinder {
 namespace {
@@ -15,7 +16,7 @@ class GrantService final : public pb::GrantService::Service {
 
   grpc::Status ApplyGrants(grpc::ServerContext* context, const pb::AccessGrantList* request,
                            pb::ApplyGrantsReply*) override {
-    const absl::Status status = RequireRole(*context, {Role::kController});
+    const absl::Status status = RequireOwnController(*context);
     return ToGrpcStatus(status.ok() ? disks_.ApplyGrants(*request) : status);
   }
 

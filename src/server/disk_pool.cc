@@ -24,8 +24,8 @@ absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
   for (uint32_t index = 0; index < config.disk_paths.size(); ++index) {
     SW_ASSIGN_OR_RETURN(auto thread, LoopThread::Start(fmt::format("disk{}", index)));
     pool->shared_threads_->AddLoop(*thread);
-    pool->workers_.push_back(
-        std::make_unique<DiskWorker>(config, index, std::move(thread), *pool->paths_, state_change_handler));
+    pool->workers_.push_back(std::make_unique<DiskWorker>(config, index, std::move(thread), *pool->paths_,
+                                                          pool->cluster_gate_, state_change_handler));
   }
   return pool;
 }
@@ -95,6 +95,10 @@ void DiskPool::ConfirmGenerations(const GenerationMap& generations) {
   PostToServices([generations](DiskService& service) {
     service.ConfirmGenerations(generations);
   }).IgnoreError();
+}
+
+void DiskPool::StoreClusterId(ClusterId cluster_id) {
+  PostToServices([cluster_id](DiskService& service) { service.StoreClusterId(cluster_id); }).IgnoreError();
 }
 
 absl::Status DiskPool::PostToServices(const std::function<void(DiskService&)>& task) {

@@ -29,11 +29,13 @@ class DiskPool {
   void AcceptConnection(DiskId disk_id, EstablishedSocket socket, std::unique_ptr<HostPeer> peer);
   absl::Status ApplyGrants(const pb::AccessGrantList& list);
   void ConfirmGenerations(const GenerationMap& generations);
+  void StoreClusterId(ClusterId cluster_id);
 
   // Returns promptly, with older data for a disk whose thread is blocked.
   pb::ServerReport GetReport();
 
   DiskPathMonitor& paths() { return *paths_; }
+  const DiskClusterGate& cluster_gate() const { return cluster_gate_; }
   DiskGroup& group() { return group_; }
   DiskWorker& GetWorker(uint32_t disk_index) { return *workers_.at(disk_index); }
 
@@ -47,6 +49,7 @@ class DiskPool {
   const ServerConfig& config_;
   DiskGroup group_;
   std::optional<DiskPathMonitor> paths_;
+  DiskClusterGate cluster_gate_;
   std::unique_ptr<SharedThreadPool> shared_threads_;
   std::vector<std::unique_ptr<DiskWorker>> workers_;
   ConnectionTable missing_disk_connections_;  // Used only on `missing_disk_thread_`.

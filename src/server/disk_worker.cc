@@ -31,10 +31,12 @@ absl::Status CreateDiskFile(const std::filesystem::path& path, uint64_t size) {
 }  // namespace
 
 DiskWorker::DiskWorker(const ServerConfig& config, uint32_t disk_index, std::unique_ptr<LoopThread> thread,
-                       DiskPathMonitor& paths, std::function<void()> state_change_handler)
+                       DiskPathMonitor& paths, DiskClusterGate& cluster_gate,
+                       std::function<void()> state_change_handler)
     : config_(config),
       disk_index_(disk_index),
       paths_(paths),
+      cluster_gate_(cluster_gate),
       state_change_handler_(std::move(state_change_handler)),
       resources_{thread->loop()},
       thread_(std::move(thread)) {}
@@ -97,6 +99,7 @@ pb::DiskReport DiskWorker::WaitForSnapshot(uint64_t snapshot_number, MonotonicTi
     report.set_state(pb::DiskReport::FAILED);
     report.set_error(std::string(mount_result_->message()));
     report.set_is_out_of_space(absl::IsResourceExhausted(*mount_result_));
+    report.set_is_foreign(DiskClusterGate::IsForeignDiskError(*mount_result_));
     report.set_is_being_checked(mount_result_ == GetBlankCheckStatus());
   } else if (!is_current && report.state() == pb::DiskReport::UP &&
              deadline - *snapshot_request_time_ >= kThreadStallDuration) {
@@ -128,6 +131,9 @@ void DiskWorker::MountDisk(DiskGroup& group) {
     return error ? 0 : free_space;
   };
   options.check_blank_disk = std::bind_front(&DiskWorker::CheckBlankDisk, this);
+  options.check_cluster = [this](const StoreIdentity& identity, StatusCallback callback) {
+    cluster_gate_.CheckDisk(disk_index_, identity, timer_, std::move(callback));
+  };
   const auto handle_result = [this, &group](const absl::Status& status) {
     PublishMountResult(status);
     is_checking_blank_disk_ = false;

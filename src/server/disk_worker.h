@@ -8,6 +8,7 @@
 #include "disk/fault_injecting_disk.h"
 #include "replica/disk_service.h"
 #include "runtime/loop_thread.h"
+#include "server/disk_cluster_gate.h"
 #include "server/disk_path_monitor.h"
 #include "server/generation_directory.h"
 #include "server/server_config.h"
@@ -26,9 +27,10 @@ class DiskWorker {
     std::shared_ptr<DeviceDefects> defects = std::make_shared<DeviceDefects>();  // Of every `fault_disk`.
   };
 
-  // `config` must outlive the worker. `state_change_handler` runs on the thread.
+  // `config` and `cluster_gate` must outlive the worker. `state_change_handler` runs on the thread.
   DiskWorker(const ServerConfig& config, uint32_t disk_index, std::unique_ptr<LoopThread> thread,
-             DiskPathMonitor& paths, std::function<void()> state_change_handler);
+             DiskPathMonitor& paths, DiskClusterGate& cluster_gate,
+             std::function<void()> state_change_handler);
 
   // Repeats the mount while the disk cannot be opened or has I/O errors, and after its device has
   // disappeared.
@@ -76,6 +78,7 @@ class DiskWorker {
   const ServerConfig& config_;
   const uint32_t disk_index_;
   DiskPathMonitor& paths_;
+  DiskClusterGate& cluster_gate_;
   const std::function<void()> state_change_handler_;
   GenerationDirectory generations_{config_.run_directory};
   std::atomic<uint32_t> waiting_task_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/status_macros.h"
 #include "proto/node.grpc.pb.h"
 #include "protocol/messages.h"
 #include "service/failover_client.h"
@@ -29,10 +30,12 @@ bool HaveSameMounts(const pb::ServerReport& left, const pb::ServerReport& right)
 class HeartbeatSender {
  public:
   HeartbeatSender(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
-                  AccessControl& access, RevocationFile& revocations, WakeupSignal& trigger)
+                  AccessControl& access, RevocationFile& revocations, ClusterBinding& binding,
+                  WakeupSignal& trigger)
       : disks_(disks),
         access_(access),
         revocations_(revocations),
+        binding_(binding),
         trigger_(trigger),
         controllers_(transport, config.node.controllers, Role::kController) {
     pb::ServerRegistration& registration = *heartbeat_.mutable_registration();
@@ -65,12 +68,15 @@ class HeartbeatSender {
       checked_ = std::make_shared<CheckedMarks>();
     }
     *heartbeat_.mutable_report() = std::move(report);
+    disks_.cluster_gate().AddToHeartbeat(heartbeat_);
     revocations_.AddToHeartbeat(heartbeat_);
     heartbeat_.set_unix_microseconds(absl::ToUnixMicros(absl::Now()));
 
     const auto reply =
         controllers_.Call(&pb::NodeService::Stub::SendServerHeartbeat, heartbeat_, kCallTimeout);
     if (!reply.ok()) return reply.status();
+    SW_RETURN_IF_ERROR(binding_.AcceptReply(reply->cluster_id()));
+    if (GetClusterId() != 0) disks_.StoreClusterId(GetClusterId());
     *heartbeat_.mutable_etcd_position() = reply->etcd_position();
     *heartbeat_.mutable_servers() = reply->servers();
     for (const pb::DiskMark& stored : reply->stored_marks()) {
@@ -130,6 +136,7 @@ class HeartbeatSender {
   DiskPool& disks_;
   AccessControl& access_;
   RevocationFile& revocations_;
+  ClusterBinding& binding_;
   WakeupSignal& trigger_;
   FailoverClient controllers_;
   pb::ServerHeartbeat heartbeat_;
@@ -140,9 +147,9 @@ class HeartbeatSender {
 
 std::jthread StartServerHeartbeats(const ServerConfig& config, const RpcTransport& transport, DiskPool& disks,
                                    AccessControl& access, RevocationFile& revocations,
-                                   WakeupSignal& trigger) {
+                                   ClusterBinding& binding, WakeupSignal& trigger) {
   return std::jthread([&](const std::stop_token& stop_token) {
-    HeartbeatSender(config, transport, disks, access, revocations, trigger).Run(stop_token);
+    HeartbeatSender(config, transport, disks, access, revocations, binding, trigger).Run(stop_token);
   });
 }
 

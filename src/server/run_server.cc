@@ -14,6 +14,8 @@
 namespace sidewinder {
 namespace {
 
+constexpr Duration kDiskHeaderTimeout = 1s;
+
 absl::StatusOr<std::unique_ptr<DataListener>> ListenForHosts(const ServerConfig& config, DiskPool& disks,
                                                              AccessControl& access) {
   TransportOptions options;
@@ -32,10 +34,14 @@ bool IsTerminationSignalPending() {
   return sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1;
 }
 
-absl::Status WaitForFirstMount(const DiskPool& disks, WakeupSignal& trigger) {
+// Disks that wait for the cluster id need a heartbeat, which should name all of them.
+absl::Status WaitForFirstMount(const DiskPool& disks, size_t disk_count, WakeupSignal& trigger) {
+  const MonotonicTime header_deadline = MonotonicTime::clock::now() + kDiskHeaderTimeout;
   while (!IsTerminationSignalPending()) {
     if (const std::optional<absl::Status> result = disks.GetMountResult()) return *result;
-    trigger.WaitFor({}, 100ms);
+    const size_t min_waiting_count = MonotonicTime::clock::now() < header_deadline ? disk_count : 1;
+    if (disks.cluster_gate().GetWaitingDiskCount() >= min_waiting_count) break;
+    trigger.WaitFor({}, 10ms);
   }
   return absl::OkStatus();
 }
@@ -48,6 +54,7 @@ absl::Status RunServer(const std::filesystem::path& config_path) {
   SW_RETURN_IF_ERROR(GenerationDirectory::CreateDirectory(config.run_directory));
   RevocationFile revocations(config.run_directory, config.node);
   WakeupSignal trigger;
+  ClusterBinding binding(config.run_directory, trigger);
   AccessControl access(config.node);
   SW_ASSIGN_OR_RETURN(const auto disks, DiskPool::Create(config, [&trigger] { trigger.Notify(); }));
 
@@ -68,9 +75,9 @@ absl::Status RunServer(const std::filesystem::path& config_path) {
 
   // In this order, a start that fails formats no disk and replaces no registration.
   disks->StartMounts();
-  SW_RETURN_IF_ERROR(WaitForFirstMount(*disks, trigger));
+  SW_RETURN_IF_ERROR(WaitForFirstMount(*disks, config.disk_paths.size(), trigger));
   const std::jthread heartbeat_thread =
-      StartServerHeartbeats(config, transport, *disks, access, revocations, trigger);
+      StartServerHeartbeats(config, transport, *disks, access, revocations, binding, trigger);
   spdlog::info("serving hosts on {}", config.data.listen_address);
   WaitForTerminationSignal();
   return absl::OkStatus();

@@ -7,6 +7,7 @@
 #include "proto/server.grpc.pb.h"
 #include "server/fault_request.h"
 #include "service/certificates.h"
+#include "service/cluster_binding.h"
 #include "service/recent_entry_file.h"
 #include "service/rpc.h"
 #include "spdlog/spdlog.h"
@@ -16,9 +17,7 @@ namespace {
 
 constexpr Duration kRequestedProbeTimeout = 1s;
 
-absl::Status Authorize(const grpc::ServerContext& context) {
-  return RequireRole(context, {Role::kController});
-}
+absl::Status Authorize(const grpc::ServerContext& context) { return RequireOwnController(context); }
 
 template <typename Result>
 absl::Status WaitUntilReady(const grpc::ServerContext& context, const std::future<Result>& result) {

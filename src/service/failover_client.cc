@@ -6,7 +6,9 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/status_macros.h"
 #include "base/units.h"
+#include "service/cluster_binding.h"
 #include "service/parallel.h"
 #include "service/wakeup_signal.h"
 
@@ -37,8 +39,11 @@ grpc_connectivity_state WaitForConnectResult(grpc::Channel& channel) {
 }  // namespace
 
 FailoverClient::FailoverClient(const RpcTransport& transport, const std::vector<std::string>& addresses,
-                               Role peer_role, std::string peer_name)
-    : addresses_(addresses), peer_role_(peer_role), peer_name_(std::move(peer_name)) {
+                               Role peer_role, std::string peer_name, ServerCheck check_server)
+    : addresses_(addresses),
+      peer_role_(peer_role),
+      peer_name_(std::move(peer_name)),
+      check_server_(std::move(check_server)) {
   SW_CHECK(!addresses.empty());
   for (const std::string& address : addresses) {
     channels_.emplace_back(transport, address, GetRoleDnsName(peer_role));
@@ -182,7 +187,17 @@ std::optional<size_t> FailoverClient::FindConnectedServer(const std::vector<size
 }
 
 absl::Status FailoverClient::RunAttempt(ActiveAttempt& active, Duration timeout, const Attempt& attempt) {
+  if (check_server_) {
+    SW_RETURN_IF_ERROR(check_server_(
+        active.index, [&](const Attempt& check) { return RunUncheckedAttempt(active, timeout, check); }));
+  }
+  return RunUncheckedAttempt(active, timeout, attempt);
+}
+
+absl::Status FailoverClient::RunUncheckedAttempt(ActiveAttempt& active, Duration timeout,
+                                                 const Attempt& attempt) {
   grpc::ClientContext context;
+  AddCallerClusterId(context, GetClusterId());
   context.set_deadline(std::chrono::system_clock::now() + timeout);
   std::unique_lock lock(mutex_);
   if (cancelled_) context.TryCancel();

@@ -27,12 +27,17 @@ class FailoverClient {
  public:
   using Attempt = std::function<grpc::Status(const std::shared_ptr<grpc::Channel>&, grpc::ClientContext&)>;
 
+  using AttemptRunner = std::function<absl::Status(const Attempt&)>;
+  // Gets the index of a server, and a function that calls that server.
+  using ServerCheck = std::function<absl::Status(size_t, const AttemptRunner&)>;
+
   // The `max_restart_count` of a call that a guest may be waiting for.
   static constexpr int kUrgentRestartCount = 2;
 
   // Requires at least one address. An empty `peer_name` accepts any node of `peer_role`.
+  // `check_server` precedes each attempt, and its error replaces that attempt.
   FailoverClient(const RpcTransport& transport, const std::vector<std::string>& addresses, Role peer_role,
-                 std::string peer_name = "");
+                 std::string peer_name = "", ServerCheck check_server = nullptr);
 
   // Tells a stalled server from a slow call. While a restartable call is late, its server gets `probe`, which
   // a working server answers at once. If it does not, such calls restart on the first server that does, whose
@@ -79,6 +84,7 @@ class FailoverClient {
   std::optional<size_t> FindConnectedServer(const std::vector<size_t>& candidates, Duration timeout);
   std::vector<size_t> ListCandidates() const;
   absl::Status RunAttempt(ActiveAttempt& active, Duration timeout, const Attempt& attempt);
+  absl::Status RunUncheckedAttempt(ActiveAttempt& active, Duration timeout, const Attempt& attempt);
   // Returns the server of a restartable attempt once that is late, or nullopt after a stop request.
   std::optional<size_t> WaitForLateAttempt(const std::stop_token& stop_token);
   bool ProbeServer(size_t index, const Attempt& probe);
@@ -91,6 +97,7 @@ class FailoverClient {
   const std::vector<std::string> addresses_;
   const Role peer_role_;
   const std::string peer_name_;
+  const ServerCheck check_server_;
   std::deque<ResolvingChannel> channels_;
   std::atomic<size_t> preferred_index_;
   std::atomic<bool> cancelled_ = false;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kMinInterval = 20ms;  // Merges the changes of many volumes or disks.
 constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMinLogInterval = 10s;  // Between errors that differ only in their message.
 
 void SleepUnlessStopped(const std::stop_token& stop_token, Duration duration) {
   WakeupSignal().WaitFor(stop_token, duration);
@@ -35,11 +36,17 @@ void RunHeartbeatLoop(const std::stop_token& stop_token, WakeupSignal& trigger, 
     return delay * std::uniform_int_distribution(750, 1000)(random_engine) / 1000;
   };
   Duration retry_delay = kMinRetryDelay;
-  std::optional<absl::StatusCode> last_code;
+  std::optional<absl::Status> logged_status;
+  MonotonicTime log_time;
   while (!stop_token.stop_requested()) {
     const absl::StatusOr<Duration> interval = send_heartbeat();
-    const absl::StatusCode code = interval.status().code();
-    if (std::exchange(last_code, code) != code) LogResult(interval.status());
+    const MonotonicTime current_time = MonotonicTime::clock::now();
+    if (!logged_status || logged_status->code() != interval.status().code() ||
+        (logged_status != interval.status() && current_time >= log_time + kMinLogInterval)) {
+      LogResult(interval.status());
+      logged_status = interval.status();
+      log_time = current_time;
+    }
     if (interval.ok()) {
       retry_delay = kMinRetryDelay;
       SleepUnlessStopped(stop_token, kMinInterval);

@@ -4,6 +4,7 @@
 
 #include "base/revocation_list.h"
 #include "proto/access.grpc.pb.h"
+#include "service/cluster_binding.h"
 
 namespace sidewinder {
 namespace {
@@ -17,7 +18,9 @@ class InstanceService final : public pb::InstanceService::Service {
 
   grpc::Status GetInstance(grpc::ServerContext* context, const pb::GetInstanceRequest*,
                            pb::Instance* reply) override {
-    const absl::Status status = RequireRole(*context, {Role::kController});
+    // A controller asks this before it answers the heartbeat that binds the node.
+    const absl::Status status =
+        GetClusterId() == 0 ? RequireRole(*context, {Role::kController}) : RequireOwnController(*context);
     if (status.ok()) *reply = instance_;
     return ToGrpcStatus(status);
   }

@@ -414,7 +414,7 @@ void MountStore(EventLoop& loop, Disk& disk, MountOptions options,
       mount->FlushDisk(mount);
     };
     if (!options.check_cluster) return continue_mount(absl::OkStatus());
-    options.check_cluster(superblock->identity.cluster_id, std::move(continue_mount));
+    options.check_cluster(superblock->identity, std::move(continue_mount));
   };
   if (absl::Status status = ValidateDiskSize(disk.GetSize()); !status.ok()) {
     return loop.Post([start_mount = std::move(start_mount), status]() mutable { start_mount(status); });

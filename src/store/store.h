@@ -183,8 +183,8 @@ class Store {
 // Returns the size of the volume whose replica has this metadata, or 0.
 using ReplicaSizeDecoder = std::function<uint64_t(const std::string&)>;
 
-// Decides whether a disk with this StoreIdentity::cluster_id may be mounted. It may answer at any later time.
-using DiskClusterCheck = std::function<void(ClusterId, StatusCallback)>;
+// Decides whether a disk may be mounted. It may answer at any later time.
+using DiskClusterCheck = std::function<void(const StoreIdentity&, StatusCallback)>;
 
 struct MountOptions {
   std::string server;

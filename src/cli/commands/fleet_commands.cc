@@ -47,6 +47,7 @@ std::string FormatClusterStatus(const Arguments& arguments, const admin::Cluster
       rows.end(),
       {
           {},
+          {"cluster id:", FormatOptionalText(status.cluster_id())},
           {"controllers:", FormatControllers(status)},
           {"servers:", fmt::format("{} up, {} stalled, {} down", status.up_server_count(),
                                    status.stalled_server_count(), status.down_server_count())},

@@ -47,6 +47,8 @@ class EtcdClient {
 
   // How often etcd's revision has gone backwards, which proves a restore. The call that notices it fails.
   virtual uint64_t GetRegressionCount() const = 0;
+  // Describes each configured member that answers, but is not known to belong to this cluster's etcd.
+  virtual std::vector<std::string> ListRefusedMembers() const { return {}; }
 };
 
 }  // namespace sidewinder

@@ -156,6 +156,12 @@ bool FleetCache::IsLoaded() const {
 absl::Status FleetCache::CheckReady() const {
   if (std::unique_lock lock(progress_mutex_);
       !progress_changed_.WaitFor(lock, kWaitTimeout, [&] { return IsLoaded(); })) {
+    if (const std::vector<std::string> members = ListRefusedEtcdMembers(); !members.empty()) {
+      return absl::UnavailableError(
+          fmt::format("the controller has not loaded the cluster's state; check that etcd is running, and "
+                      "etcd_endpoints: {}",
+                      fmt::join(members, "; ")));
+    }
     return absl::UnavailableError(
         is_load_over_quota_
             ? "the controller cannot start, because etcd is over its quota (ETCD_FULL); compact and "

@@ -38,6 +38,7 @@ class FleetCache {
     return ReadIndex([&](const FleetIndex& index) { return index.GetEntry(key).create_revision(); });
   }
   int64_t GetRevision() const;
+  std::vector<std::string> ListRefusedEtcdMembers() const { return client_.ListRefusedMembers(); }
 
   // Returns false if the cache has not reached `revision` within a second.
   bool WaitForRevision(int64_t revision) const;

@@ -6,6 +6,7 @@
 
 #include "absl/strings/match.h"
 #include "base/status_macros.h"
+#include "controller/storage/etcd_member_filter.h"
 #include "proto/etcd.grpc.pb.h"
 #include "service/failover_client.h"
 
@@ -25,11 +26,19 @@ etcd::RangeRequest MakeRevisionRequest() {
   return request;
 }
 
+std::unique_ptr<FailoverClient> CreateMemberClient(const RpcTransport& transport,
+                                                   const std::vector<std::string>& endpoints,
+                                                   EtcdMemberFilter& filter) {
+  return std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd, /*peer_name=*/"",
+                                          std::bind_front(&EtcdMemberFilter::CheckMember, &filter));
+}
+
 }  // namespace
 
 GrpcEtcdClient::GrpcEtcdClient(const RpcTransport& transport, const std::vector<std::string>& endpoints)
-    : watch_members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
-      members_(std::make_unique<FailoverClient>(transport, endpoints, Role::kEtcd)),
+    : filter_(std::make_unique<EtcdMemberFilter>(transport, endpoints)),
+      watch_members_(CreateMemberClient(transport, endpoints, *filter_)),
+      members_(CreateMemberClient(transport, endpoints, *filter_)),
       batcher_(std::bind_front(&GrpcEtcdClient::RunTransaction, this), kMaxBatchDelay) {
   // A linearizable read also fails on a member that runs but has no leader.
   const auto probe = [this](const auto& channel, grpc::ClientContext& context) {
@@ -46,6 +55,8 @@ GrpcEtcdClient::GrpcEtcdClient(const RpcTransport& transport, const std::vector<
 
 GrpcEtcdClient::~GrpcEtcdClient() = default;
 
+std::vector<std::string> GrpcEtcdClient::ListRefusedMembers() const { return filter_->ListRefusedMembers(); }
+
 // A linearizable call sees at least every revision that was known before it began, unless etcd was restored.
 template <typename Method, typename Request>
 auto GrpcEtcdClient::CallLinearizable(Method method, const Request& request, Duration timeout) {
@@ -54,6 +65,8 @@ auto GrpcEtcdClient::CallLinearizable(Method method, const Request& request, Dur
   auto response = members_->Call(method, request, timeout, FailoverClient::kUrgentRestartCount);
   if (!response.ok()) {
     response = ConvertError(response.status());
+  } else if (!filter_->IsSelected(response->header())) {
+    response = ConvertError(absl::UnavailableError("a member of another etcd cluster has answered"));
   } else if (const int64_t revision = response->header().revision(); revision >= known_revision) {
     RecordRevision(revision, regression_count);
     if (probed_raft_term_ == 0) probed_raft_term_ = response->header().raft_term();
@@ -125,7 +138,8 @@ absl::Status GrpcEtcdClient::WatchKeys(int64_t revision, const ChangeHandler& ap
     request.mutable_create_request()->set_start_revision(revision);
     stream->Write(request);
     etcd::WatchResponse response;
-    while (stream->Read(&response) && !response.canceled() && regression_count_ == regression_count) {
+    while (stream->Read(&response) && !response.canceled() && filter_->IsSelected(response.header()) &&
+           regression_count_ == regression_count) {
       auto& events = *response.mutable_events();
       const auto is_new = [&](const auto& event) { return event.kv().mod_revision() > revision; };
       events.erase(events.begin(), std::find_if(events.begin(), events.end(), is_new));

@@ -13,10 +13,11 @@ class ClientContext;
 
 namespace sidewinder {
 
+class EtcdMemberFilter;
 class FailoverClient;
 class RpcTransport;
 
-// Calls any member of an etcd cluster that answers.
+// Calls any member that answers, if EtcdMemberFilter accepts it.
 class GrpcEtcdClient final : public EtcdClient {
  public:
   GrpcEtcdClient(const RpcTransport& transport, const std::vector<std::string>& endpoints);
@@ -36,6 +37,7 @@ class GrpcEtcdClient final : public EtcdClient {
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live) override;
   absl::StatusOr<bool> RenewLease(int64_t lease_id) override;
   uint64_t GetRegressionCount() const override { return regression_count_; }
+  std::vector<std::string> ListRefusedMembers() const override;
 
   uint64_t GetErrorCount() const { return error_count_; }
   // Makes current and future calls fail.
@@ -48,8 +50,9 @@ class GrpcEtcdClient final : public EtcdClient {
   absl::Status ConvertError(const absl::Status& status);
 
   std::atomic<uint64_t> probed_raft_term_ = 0;  // Of the last probe, or else of the first response.
+  const std::unique_ptr<EtcdMemberFilter> filter_;
   const std::unique_ptr<FailoverClient> watch_members_;
-  const std::unique_ptr<FailoverClient> members_;  // Its probe thread uses the two members above.
+  const std::unique_ptr<FailoverClient> members_;  // Its probe thread uses the members above.
   TransactionBatcher batcher_;
   std::atomic<uint64_t> error_count_ = 0;
   std::mutex mutex_;  // Guards changes to the members below.

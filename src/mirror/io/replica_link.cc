@@ -1,5 +1,6 @@
 #include "mirror/io/replica_link.h"
 
+#include "base/cluster_id.h"
 #include "base/coverage.h"
 #include "mirror/mirror_context.h"
 #include "protocol/messages.h"
@@ -87,6 +88,7 @@ void ReplicaLink::Connect() {
   request.set_min_protocol_version(kProtocolVersion);
   request.set_max_protocol_version(kProtocolVersion);
   *request.mutable_stream() = stream_;
+  request.set_cluster_id(GetClusterId());
   const ReplicaMask writable_mask = context_.replicas.GetMask(
       [](const Replica& peer) { return peer.IsReadable() && !peer.is_failing_writes(); });
   request.set_accepts_read_only(

@@ -56,8 +56,8 @@ TEST_F(MountTest, RefusesTheStoreOfAnotherCluster) {
   EXPECT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 1));
 
   FlipBits(0);  // The superblock's copy has the id too.
-  mount_options.check_cluster = [](ClusterId cluster_id, StatusCallback done) {
-    done(absl::FailedPreconditionError("cluster_id=" + std::to_string(cluster_id)));
+  mount_options.check_cluster = [](const StoreIdentity& identity, StatusCallback done) {
+    done(absl::FailedPreconditionError("cluster_id=" + std::to_string(identity.cluster_id)));
   };
   ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "cluster_id=5");
 }

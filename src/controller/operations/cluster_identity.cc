@@ -1,0 +1,117 @@
+#include "controller/operations/cluster_identity.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "policy/restore_progress.h"
+
+namespace sidewinder {
+namespace {
+
+// The search after a restore waits only for servers. This leaves the hosts time to present their id too.
+constexpr uint64_t kCreationDelayAfterRestoreSeconds = 10;
+
+ClusterId GetCachedClusterId(const FleetCache& cache) {
+  return cache.ReadIndex([](const FleetIndex& index) { return index.topology().cluster.cluster_id(); });
+}
+
+// Has no effect if etcd has an id, so that of several controllers the first one wins.
+absl::Status StoreClusterId(const ControllerContext& context, ClusterId cluster_id, const char* event_kind) {
+  const auto store = [&](Transaction& transaction) {
+    if (transaction.value.cluster().cluster_id() != 0) return absl::OkStatus();
+    transaction.value.mutable_cluster()->set_cluster_id(cluster_id);
+    transaction.events.push_back(
+        MakeEvent({.kind = event_kind, .detail = "cluster_id=" + FormatClusterId(cluster_id)}));
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(const pb::StoredValue value, context.store.UpdateValue(MakeClusterKey(), store));
+  BindClusterId(value.cluster().cluster_id());
+  return absl::OkStatus();
+}
+
+// Disk ids and volume ids are random, so a node that has one of etcd's belongs to its cluster.
+bool HoldsKnownData(const FleetIndex& index, const ClusterClaim& claim) {
+  if (claim.host_heartbeat != nullptr) {
+    return std::ranges::any_of(claim.host_heartbeat->status().attachments(), [&](const auto& attachment) {
+      return index.FindVolumeById(attachment.assignment().layout().volume_id()) != nullptr;
+    });
+  }
+  const pb::ServerRecord* server = index.topology().FindServer(claim.server_heartbeat->registration().name());
+  return server != nullptr && std::ranges::any_of(server->report().disks(), [&](const pb::DiskReport& disk) {
+           return disk.disk_id() != 0 &&
+                  std::ranges::count(claim.server_heartbeat->disk_ids(), disk.disk_id()) > 0;
+         });
+}
+
+// Whether an etcd without an id has lost that of `claim`, as opposed to never having had one.
+bool IsLostClusterId(const ControllerContext& context, const ClusterClaim& claim) {
+  if (claim.cluster_ids.size() != 1 || (claim.host_heartbeat == nullptr && claim.server_heartbeat == nullptr))
+    return false;
+  // Until the delay has passed, nodes with known data take precedence.
+  const bool has_delay_passed = context.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok();
+  return context.cache.ReadIndex([&](const FleetIndex& index) {
+    return index.topology().servers.empty() || HoldsKnownData(index, claim) ||
+           (index.topology().cluster.restore_id() != 0 && has_delay_passed);
+  });
+}
+
+}  // namespace
+
+ClusterId FindClusterId(const FleetCache& cache) {
+  BindClusterId(GetCachedClusterId(cache));
+  return GetClusterId();
+}
+
+absl::Status CheckClusterClaim(const ControllerContext& context, const ClusterClaim& claim) {
+  if (claim.cluster_ids.empty() || claim.cluster_ids.contains(FindClusterId(context.cache)))
+    return absl::OkStatus();
+  if (GetClusterId() == 0) {
+    SW_RETURN_IF_ERROR(context.cache.CheckReady());
+    if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
+    if (FindClusterId(context.cache) == 0 && IsLostClusterId(context, claim))
+      SW_RETURN_IF_ERROR(StoreClusterId(context, *claim.cluster_ids.begin(), "cluster_id_recovered"));
+    if (claim.cluster_ids.contains(GetClusterId())) return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      DescribeClusterMismatch("the node", *claim.cluster_ids.begin(), "the controller") +
+      (GetClusterId() == 0 ? "; if etcd has lost its data, run `sidewinder controller declare-restore`"
+                           : "; correct `controllers` in the node's configuration"));
+}
+
+absl::Status CreateClusterIdIfDue(const ControllerContext& context, const std::string& server) {
+  if (GetCachedClusterId(context.cache) != 0) return absl::OkStatus();
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  if (GetClusterId() != 0) return StoreClusterId(context, GetClusterId(), "cluster_id_recovered");
+  // A pending search or an unconfirmed restart means that etcd may be older than an id that nodes hold.
+  const int64_t create_revision = context.cache.ReadIndex([&](const FleetIndex& index) {
+    const Topology& topology = index.topology();
+    int64_t revision = 0;
+    if (IsSearchPending(topology) || topology.cluster.has_unconfirmed_restart() ||
+        GetUnixMilliseconds() / 1000 <
+            (topology.cluster.restore_id() >> 32) + kCreationDelayAfterRestoreSeconds)
+      return revision;
+    for (const SharedVolume& volume : index.ListServerVolumes(server)) {
+      if (topology.IsVerified(*volume))
+        revision =
+            std::max(revision, index.GetEntry(MakeVolumeKey(volume->layout().name())).create_revision());
+    }
+    return revision;
+  });
+  if (create_revision == 0 || !context.restore_detector.CheckStartupDelay(create_revision).ok())
+    return absl::OkStatus();
+  return StoreClusterId(context, std::max<ClusterId>(GetThreadRandom()(), 1), "cluster_id_created");
+}
+
+// After a failure, the next heartbeats do the same.
+void BindFirstVolume(const ControllerContext& context, const std::string& volume_name) {
+  if (GetCachedClusterId(context.cache) != 0) return;
+  const SharedVolume volume =
+      context.cache.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(volume_name); });
+  if (!volume) return;
+  for (const pb::ReplicaLocation& replica : volume->layout().replicas()) {
+    CreateClusterIdIfDue(context, replica.server()).IgnoreError();
+    context.nodes.GetServerReport(replica.server()).IgnoreError();  // See RequireOwnController.
+  }
+}
+
+}  // namespace sidewinder
