@@ -156,8 +156,10 @@ absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::Acquir
     grant.set_conflicting_generation(volume.generation());
     return grant;
   } else {
+    const bool is_exclusive = AreOtherHostsFenced(volume);
     StartSession(volume, request);
     volume.set_generation(AdvanceCounter(volume.generation(), unix_milliseconds));
+    if (is_exclusive) volume.set_exclusive_generation(volume.generation());
   }
   grant.set_generation(volume.generation());
   grant.set_previous_generation(volume.session().previous_generation());
@@ -165,6 +167,13 @@ absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::Acquir
   *grant.mutable_record() = volume.membership();
   *grant.mutable_layout() = volume.layout();
   return grant;
+}
+
+bool AreOtherHostsFenced(const pb::VolumeRecord& volume) {
+  // An owner reports a record only after it has fenced the replicas.
+  return volume.clean() || (volume.session().host() == volume.owner_host() &&
+                            (volume.membership().generation() == volume.generation() ||
+                             volume.exclusive_generation() == volume.generation()));
 }
 
 pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume) {

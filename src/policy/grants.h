@@ -37,4 +37,7 @@ bool AdoptClaimedSize(pb::VolumeRecord& volume, uint64_t proven_size_bytes);
 // States the volume's present owner.
 pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume);
 
+// True if the record shows that no host but the owner can write.
+bool AreOtherHostsFenced(const pb::VolumeRecord& volume);
+
 }  // namespace sidewinder

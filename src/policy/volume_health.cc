@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/ascii.h"
+#include "policy/grants.h"
 #include "protocol/disk_serial.h"
 #include "protocol/messages.h"
 
@@ -274,6 +275,12 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
     entry.set_unconfirmed(replica.IsInSync() && health.state == Volume::STALLED &&
                           !health.is_in_sync_set_known);
   }
+  // The record of an owner that serves may not have reached etcd yet.
+  const bool is_serving = live_status != nullptr && status != nullptr &&
+                          status->state() != Attachment::OPENING &&
+                          status->generation() >= volume.generation();
+  description.set_are_other_hosts_fenced(is_serving ||
+                                         (topology.IsVerified(volume) && AreOtherHostsFenced(volume)));
   description.set_is_unused(IsVolumeUnused(volume));
   description.set_is_only_damaged(health.is_settled && health.has_damage);
   if (status != nullptr) {

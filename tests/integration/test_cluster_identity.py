@@ -1,4 +1,4 @@
-"""A cluster refuses the etcd members, nodes, disks and state files of another, and keeps its id in a restore."""
+"""A cluster refuses foreign etcd members, nodes, disks and state files, and keeps its id in a restore."""
 
 import hashlib
 import re
@@ -110,7 +110,7 @@ def reinstall_etcd_member(cluster, member):
 
 
 def read_etcd_revision(endpoint):
-    output = subprocess.check_output(["etcdctl", "--endpoints", endpoint, "get", "x", "--write-out", "fields"])
+    output = subprocess.check_output(["etcdctl", "--endpoints", endpoint, "get", "x", "--write-out=fields"])
     return int(re.search(rb'"Revision" : (\d+)', output)[1])
 
 
@@ -123,7 +123,7 @@ def test_empty_etcd_member_is_not_used_even_if_it_answers_alone(start_written_cl
     cluster.run("cluster", "stop", "etcd0")
     cluster.run("cluster", "start", "etcd0")
     start_daemon(cluster, "controller0")
-    wait_until(lambda: "lacks a majority" in cluster.run("status", check=False).stderr, "status names the cause")
+    wait_until(lambda: "lacks a majority" in cluster.run("status", check=False).stderr, "status says why")
     cluster.run("cluster", "start", "etcd1", "etcd2")
     retry_command(cluster, "volume", "create", "vol1", "--size", "1M")
     assert (get_cluster_id(cluster), list_events(cluster, "etcd_restored")) == (cluster_id, [])
@@ -139,7 +139,8 @@ def test_controller_starts_while_it_reaches_one_etcd_member(start_written_cluste
 
 
 def test_running_controller_refuses_the_etcd_data_of_another_cluster(start_written_cluster):
-    cluster, foreign = start_written_cluster(transport="plaintext"), start_written_cluster(transport="plaintext")
+    cluster = start_written_cluster(transport="plaintext")
+    foreign = start_written_cluster(transport="plaintext")
     foreign_id = get_cluster_id(foreign)
     stop_control_plane(foreign)
     cluster.run("cluster", "stop", "etcd0")

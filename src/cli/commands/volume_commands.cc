@@ -54,7 +54,8 @@ absl::Status AttachVolume(const Arguments& arguments, AdminClient& client) {
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::AttachVolume, request));
   SW_RETURN_IF_ERROR(PrintAttachment(arguments, volume,
                                      request.standby() ? volume.standby() : volume.attachment(), hypervisor));
-  if (!request.takeover() || volume.state() != Volume::STALLED) return absl::OkStatus();
+  if (!request.takeover() || volume.state() != Volume::STALLED || volume.are_other_hosts_fenced())
+    return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the old host is not fenced yet, and its guest may still write to volume {0}. The takeover "
                   "continues, and is "
