@@ -4,6 +4,7 @@
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/cluster_identity.h"
 #include "controller/operations/maintenance_operations.h"
+#include "controller/operations/move_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/orphaned_replicas.h"
 #include "controller/operations/request_history.h"
@@ -84,6 +85,8 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(DeleteOrphans, DeleteOrphansRequest, DeleteOrphansReply,
                   DeleteOrphanedReplicas(context, request))
   SW_ADMIN_METHOD(Rebalance, RebalanceRequest, RebalanceReply, RebalanceDisks(context, request))
+  SW_ADMIN_METHOD(SetAutomaticMoves, SetAutomaticMovesRequest, Empty,
+                  sidewinder::SetAutomaticMoves(context, request))
   SW_ADMIN_METHOD(SetBackgroundLimit, SetBackgroundLimitRequest, Empty,
                   RunClusterRequestOnce(context, request.request_id(),
                                         [&] { return sidewinder::SetBackgroundLimit(context, request); }))

@@ -51,12 +51,23 @@ void WriteTotals(const admin::ClusterStatus& status, MetricsWriter& writer) {
   }
 }
 
+void WriteMoves(const admin::ClusterStatus& status, MetricsWriter& writer) {
+  for (int cause = pb::MoveCause_MIN; cause <= pb::MoveCause_MAX; ++cause) {
+    writer.AddGauge("sidewinder_cluster_moves", "Moves and rebuilds in progress by cause, of at most 1,000.",
+                    std::ranges::count(status.moves(), cause, &admin::Move::cause),
+                    {{"cause", absl::AsciiStrToLower(pb::MoveCause_Name(cause))}});
+  }
+  writer.AddGauge("sidewinder_cluster_automatic_moves_paused", "1 after `server pause-moves`.",
+                  status.automatic_moves_paused());
+}
+
 }  // namespace
 
 void WriteFleetMetrics(const FleetView& view, MetricsWriter& writer) {
   const auto status = view.GetStatus(Freshness::kLive);
   if (!status.ok()) return;
   WriteTotals(*status, writer);
+  WriteMoves(*status, writer);
   const auto servers = view.ListServers({}, Freshness::kCached);
   if (!servers.ok()) return;
   for (const auto& server : servers->servers()) {

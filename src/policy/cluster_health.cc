@@ -6,6 +6,7 @@
 
 #include "base/cluster_id.h"
 #include "policy/etcd_restart.h"
+#include "policy/move_history.h"
 #include "policy/outage_tracker.h"
 #include "policy/placement.h"
 #include "policy/restore_progress.h"
@@ -22,6 +23,7 @@ using pb::admin::Volume;
 constexpr double kNearlyFullFraction = 0.75;
 constexpr double kOvercommitWarningFraction = 0.8;
 constexpr size_t kMaxExampleCount = 3;
+constexpr int kMaxListedMoveCount = 1000;
 constexpr uint64_t kMaxGuestWaitMicroseconds = 2'000'000;
 
 enum Check {
@@ -45,6 +47,8 @@ enum Check {
   kServerDown,
   kServerStalled,
   kServerMaintenance,
+  kServerUnreachable,
+  kServerFlapping,
   kDiskFailed,
   kDiskBeingChecked,
   kDiskBadBlocks,
@@ -55,6 +59,7 @@ enum Check {
   kClientRefused,
   kReplicasOrphaned,
   kDiskNearlyFull,
+  kDiskHot,
   kOvercommitHigh,
   kCheckCount
 };
@@ -110,6 +115,10 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "check the disks and their controller"},
     {"SERVER_MAINTENANCE", HealthCheck::WARNING, "servers in maintenance, whose outage starts no rebuild",
      "`server show` prints when it expires; end it sooner with `server maintenance --end`"},
+    {"SERVER_UNREACHABLE", HealthCheck::WARNING, "servers whose data port hosts cannot reach",
+     "check `data_advertise_address` and the network; new replicas avoid the server"},
+    {"SERVER_FLAPPING", HealthCheck::WARNING, "servers with a disk that keeps becoming unavailable",
+     "check the disks, their controller and the network; automatic moves empty these disks"},
     {"DISK_FAILED", HealthCheck::WARNING, "failed disks", "replace the disk"},
     {"DISK_BEING_CHECKED", HealthCheck::WARNING, "new disks that are read in full before they are formatted",
      "wait; the server's log shows the progress"},
@@ -127,6 +136,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
     {"REPLICAS_ORPHANED", HealthCheck::WARNING, "servers with replicas that belong to no volume",
      "list them with `server show`, and free their space with `server delete-orphans`"},
     {"DISK_NEARLY_FULL", HealthCheck::WARNING, "disks over 75% full", "add disks, or move volumes"},
+    {"DISK_HOT", HealthCheck::WARNING, "disks that have been overloaded for over 10 s",
+     "wait for automatic moves, or limit the volumes that `volume list --sort iops` shows"},
     {"OVERCOMMIT_HIGH", HealthCheck::WARNING, "provisioned space is over 80% of the overcommit limit",
      "add disks, delete volumes, or raise overcommit_ratio"},
 }};
@@ -183,6 +194,7 @@ Server DescribeReport(const pb::ServerRecord& server, const Topology& topology,
   description.set_draining(server.draining());
   description.set_lost(server.lost());
   description.set_maintenance_end_unix_milliseconds(server.maintenance().end_unix_milliseconds());
+  description.set_unreachable_from_hosts(server.is_unreachable_from_hosts());
   description.set_version(registration.version());
   *description.mutable_orphaned_replicas() = server.orphaned_replicas();
   for (const auto& disk_report : report.disks()) {
@@ -194,6 +206,7 @@ Server DescribeReport(const pb::ServerRecord& server, const Topology& topology,
     disk.set_provisioned_bytes(topology.GetDiskProvisioning(disk_id).bytes);
     disk.set_replica_count(topology.GetDiskProvisioning(disk_id).replica_count);
     disk.set_draining(IsDiskDraining(server, disk_id));
+    disk.set_flapping(ContainsId(server.flapping_disk_ids(), disk_id));
     description.set_capacity_bytes(description.capacity_bytes() + disk_report.capacity_bytes());
     description.set_allocated_bytes(description.allocated_bytes() + disk_report.allocated_bytes());
   }
@@ -214,6 +227,9 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
   findings.AddIf(server.maintenance_end_unix_milliseconds() != 0, kServerMaintenance, server.name());
   findings.AddIf(!server.orphaned_replicas().empty(), kReplicasOrphaned, server.name());
   findings.AddIf(server.state() == Server::STALLED, kServerStalled, server.name());
+  findings.AddIf(server.unreachable_from_hosts(), kServerUnreachable, server.name());
+  findings.AddIf(std::ranges::any_of(server.disks(), &pb::admin::Disk::flapping), kServerFlapping,
+                 server.name());
   for (const auto& disk : server.disks()) {
     const pb::DiskReport& report = disk.report();
     const std::string name = fmt::format("{} disk {}", server.name(), report.index());
@@ -222,6 +238,7 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
     status.set_failed_disk_count(status.failed_disk_count() + has_failed);
     findings.AddIf(report.is_path_lost() && !is_down, kDiskPathLost, name);
     findings.AddIf(report.is_being_checked(), kDiskBeingChecked, name);
+    findings.AddIf(!is_down && IsDiskHot(report), kDiskHot, name);
     findings.AddIf(report.remapped_block_count() > 0, kDiskBadBlocks, name);
     findings.AddIf(!report.damaged_replica_ids().empty(), kDiskDamaged, name);
     findings.AddIf(report.lacks_checksum_space(), kDiskUnprotected, name);
@@ -248,6 +265,9 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
       if (replica.location->retiring()) continue;
       status.set_resync_remaining_bytes(status.resync_remaining_bytes() +
                                         replica.report->resync_remaining_bytes());
+    }
+    for (pb::admin::Move& move : ListActiveMoves(*volume, health)) {
+      if (status.moves_size() < kMaxListedMoveCount) *status.add_moves() = std::move(move);
     }
     findings.AddIf(health.state == Volume::STALLED, kVolumeStalled, name);
     findings.AddIf((health.available_copy_count == 1 && health.state != Volume::STALLED) ||
@@ -288,6 +308,7 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
   ClusterStatus status;
   Findings findings;
   status.set_server_count(topology.servers.size());
+  status.set_automatic_moves_paused(topology.cluster.are_automatic_moves_paused());
   status.set_host_count(topology.hosts.size());
   status.set_volume_count(fleet.volumes.size());
   for (const auto& [name, server] : topology.servers)

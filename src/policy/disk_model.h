@@ -13,9 +13,15 @@ struct DiskSpace {
   DiskSpace operator-(const DiskSpace& other) const {
     return {provisioned_bytes - other.provisioned_bytes, expected_bytes - other.expected_bytes};
   }
-  // Counts both the space in use and the space that thin replicas may still take.
+  // True if over `fraction` of the disk is expected to be in use, and writes could fill the rest.
+  bool Exceeds(double fraction, double capacity_bytes) const {
+    return expected_bytes > fraction * capacity_bytes && provisioned_bytes > capacity_bytes;
+  }
+  // Counts both the space in use and the space that thin replicas may still take. With a very high
+  // `overcommit_ratio` the latter would vanish, and a few written blocks would outweigh whole volumes.
   double GetWeight(double overcommit_ratio) const {
-    return provisioned_bytes / overcommit_ratio + expected_bytes;
+    constexpr double kMaxWeightedRatio = 4;
+    return provisioned_bytes / std::min(overcommit_ratio, kMaxWeightedRatio) + expected_bytes;
   }
 
   double provisioned_bytes = 0;  // The most that it can take.

@@ -42,12 +42,48 @@ void UpdateMoveHistory(pb::VolumeRecord& volume, const pb::VolumeLayout& previou
     return FindReplica(volume, move.replica_id()) == nullptr;
   };
   moves.erase(std::remove_if(moves.begin(), moves.end(), is_obsolete), moves.end());
-  pb::VolumeRecord::Move& move = *moves.Add();
+  *moves.Add() = MakeMoveRecord(step, unix_milliseconds);
+}
+
+pb::VolumeRecord::Move MakeMoveRecord(const RepairStep& step, uint64_t unix_milliseconds) {
+  pb::VolumeRecord::Move move;
   move.set_replica_id(step.replica.replica_id());
   move.set_old_replica_id(step.old_replica_id);
   move.set_cause(step.cause);
   move.set_reason(step.reason);
   move.set_start_unix_milliseconds(unix_milliseconds);
+  return move;
+}
+
+pb::admin::Move DescribeMove(const pb::VolumeRecord& volume, const pb::VolumeRecord::Move& move,
+                             const pb::ReplicaLocation& target) {
+  pb::admin::Move description;
+  description.set_volume(volume.layout().name());
+  if (const pb::ReplicaLocation* old_replica = FindReplica(volume, move.old_replica_id())) {
+    description.set_from_server(old_replica->server());
+    description.set_from_disk(old_replica->disk_index());
+  }
+  description.set_to_server(target.server());
+  description.set_to_disk(target.disk_index());
+  description.set_cause(move.cause());
+  description.set_reason(move.reason());
+  return description;
+}
+
+std::vector<pb::admin::Move> ListActiveMoves(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+  std::vector<pb::admin::Move> descriptions;
+  for (const ReplicaAssessment& replica : health.replicas) {
+    const ReplicaId replica_id = replica.location->replica_id();
+    const pb::VolumeRecord::Move* found_move = FindMoveTo(volume, replica_id);
+    const auto& move = found_move != nullptr ? *found_move : pb::VolumeRecord::Move::default_instance();
+    const pb::ReplicaLocation* old_replica = FindReplica(volume, move.old_replica_id());
+    const bool is_active = ContainsId(volume.incomplete_replica_ids(), replica_id) ||
+                           (old_replica != nullptr && old_replica->retiring());
+    if (replica.location->retiring() || !is_active) continue;
+    descriptions.push_back(DescribeMove(volume, move, *replica.location));
+    descriptions.back().set_remaining_bytes(replica.report->resync_remaining_bytes());
+  }
+  return descriptions;
 }
 
 const pb::VolumeRecord::Move* FindMoveTo(const pb::VolumeRecord& volume, ReplicaId replica_id) {

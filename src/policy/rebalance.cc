@@ -1,118 +1,76 @@
 #include "policy/rebalance.h"
 
-#include "policy/server_record.h"
+#include "policy/move_plan.h"
 
 namespace sidewinder {
 namespace {
 
 constexpr double kImbalanceTolerance = 1.1;
+// Of the replica's weight. Without it, a few written blocks would decide between two equal disks.
+constexpr double kMinRebalanceGain = 0.1;
 
 class Rebalancer {
  public:
-  Rebalancer(const FleetSnapshot& fleet, double overcommit_ratio, std::mt19937_64& random)
-      : topology_(fleet.topology), placer_(topology_, overcommit_ratio, random) {
-    for (const SharedVolume& volume : fleet.volumes) IndexVolume(volume);
-    double provisioned_bytes = 0;
+  Rebalancer(MovePlan& plan, double overcommit_ratio) : plan_(plan), overcommit_ratio_(overcommit_ratio) {
+    DiskSpace space;
     double capacity_bytes = 0;
-    for (const auto& [name, server] : topology_.servers) {
-      if (placer_.FindServerConflict(*server, {}) != nullptr) continue;
-      for (const auto& disk : server->report().disks()) {
-        if (disk.state() != pb::DiskReport::UP || disk.capacity_bytes() == 0 ||
-            IsDiskDraining(*server, disk.disk_id())) {
-          continue;
-        }
-        disks_.push_back(
-            {server.get(), &disk,
-             topology_.GetDiskProvisioning(disk.disk_id()).bytes - retiring_bytes_[disk.disk_id()]});
-        provisioned_bytes += disks_.back().provisioned_bytes;
-        capacity_bytes += disk.capacity_bytes();
-      }
+    for (MovePlan::Disk& disk : plan_.disks()) {
+      if (!disk.is_usable) continue;
+      disks_.push_back(&disk);
+      space = space + disk.space;
+      capacity_bytes += disk.report->capacity_bytes();
     }
-    max_share_ = kImbalanceTolerance * provisioned_bytes / std::max(capacity_bytes, 1.0);
+    max_share_ = kImbalanceTolerance * space.GetWeight(overcommit_ratio_) / std::max(capacity_bytes, 1.0);
   }
 
-  std::optional<RepairStep> PlanNextMove() {
-    std::ranges::stable_sort(disks_, {}, [](const Disk& disk) { return disk.GetShare(); });
-    for (auto source = disks_.rbegin(); source != disks_.rend() && source->GetShare() > max_share_;
+  bool AddNextMove() {
+    std::ranges::stable_sort(disks_, {}, [this](const MovePlan::Disk* disk) { return GetShare(*disk); });
+    for (auto source = disks_.rbegin(); source != disks_.rend() && GetShare(**source) > max_share_;
          ++source) {
-      for (auto& candidates = movable_replicas_[source->report->disk_id()]; !candidates.empty();) {
-        const MovableReplica candidate = candidates.back();
+      for (auto& candidates = (*source)->replicas; !candidates.empty();) {
+        const MovePlan::Replica candidate = candidates.back();
         candidates.pop_back();
-        if (auto step = PlanMove(candidate, *source)) return step;
+        if (AddMove(candidate, **source)) return true;
       }
     }
-    return std::nullopt;
+    return false;
   }
 
  private:
-  struct Disk {
-    double GetShare(double added_bytes = 0) const {
-      return (provisioned_bytes + added_bytes) / report->capacity_bytes();
-    }
-
-    const pb::ServerRecord* server;
-    const pb::DiskReport* report;
-    int64_t provisioned_bytes;
-  };
-  struct MovableReplica {
-    SharedVolume volume;
-    const pb::ReplicaLocation* location;
-  };
-
-  void IndexVolume(const SharedVolume& volume) {
-    const bool is_movable =
-        !HasRetiringReplica(*volume) && AssessVolume(*volume, topology_).state == pb::admin::Volume::HEALTHY;
-    for (const auto& replica : volume->layout().replicas()) {
-      if (replica.retiring()) retiring_bytes_[replica.disk_id()] += volume->layout().size_bytes();
-      if (is_movable) movable_replicas_[replica.disk_id()].push_back({volume, &replica});
-    }
+  double GetShare(const MovePlan::Disk& disk, double added_weight = 0) const {
+    return (disk.space.GetWeight(overcommit_ratio_) + added_weight) / disk.report->capacity_bytes();
   }
 
-  // A move must leave the target emptier than the source was, so no sequence of moves repeats.
-  std::optional<RepairStep> PlanMove(const MovableReplica& replica, Disk& source) {
-    const pb::VolumeLayout& layout = replica.volume->layout();
-    if (moved_volume_ids_.contains(layout.volume_id())) return std::nullopt;
+  // A move must leave the target emptier than the source was, so no sequence of moves repeats. Nor may it
+  // give automatic moves a reason to undo it.
+  bool AddMove(const MovePlan::Replica& replica, const MovePlan::Disk& source) {
+    if (plan_.IsMoving(replica)) return false;
     const PlacementRequest request = MakeReplacementRequest(*replica.volume, replica.location->replica_id());
-    const auto target = std::ranges::find_if(disks_, [&](const Disk& disk) {
-      return disk.GetShare(layout.size_bytes()) < source.GetShare() &&
-             placer_.HasCapacity(*disk.server, *disk.report, request) &&
-             placer_.FindServerConflict(*disk.server, request) == nullptr;
+    const DiskSpace space = plan_.GetReplicaSpace(replica);
+    const double weight = (1 + kMinRebalanceGain) * space.GetWeight(overcommit_ratio_);
+    const auto target = std::ranges::find_if(disks_, [&](const MovePlan::Disk* disk) {
+      return GetShare(*disk, weight) < GetShare(source) && !IsDiskHot(*disk->report) &&
+             !disk->IsNearlyFull(space) && plan_.CanPlace(request, *disk);
     });
-    if (target == disks_.end()) return std::nullopt;
-    RepairStep step{.kind = RepairStep::Kind::kReplace,
-                    .volume = replica.volume,
-                    .replica = placer_.MakeLocation(*target->server, *target->report),
-                    .old_replica_id = replica.location->replica_id(),
-                    .reason = "rebalance"};
-    moved_volume_ids_.insert(layout.volume_id());
-    topology_.CountReplica(step.replica, layout.size_bytes(), 1);
-    topology_.CountIncomingCopy(step.replica, request.source, 1);
-    source.provisioned_bytes -= layout.size_bytes();
-    target->provisioned_bytes += layout.size_bytes();
-    return step;
+    if (target == disks_.end()) return false;
+    plan_.AddMove(replica, **target, pb::MOVE_CAUSE_REBALANCE);
+    return true;
   }
 
-  Topology topology_;
-  Placer placer_;
-  std::vector<Disk> disks_;
+  MovePlan& plan_;
+  const double overcommit_ratio_;
+  std::vector<MovePlan::Disk*> disks_;
   double max_share_ = 0;
-  absl::flat_hash_map<DiskId, std::vector<MovableReplica>> movable_replicas_;
-  absl::flat_hash_map<DiskId, int64_t> retiring_bytes_;
-  absl::flat_hash_set<VolumeId> moved_volume_ids_;
 };
 
 }  // namespace
 
 std::vector<RepairStep> PlanRebalance(const FleetSnapshot& fleet, double overcommit_ratio,
                                       size_t max_move_count, std::mt19937_64& random) {
-  Rebalancer rebalancer(fleet, overcommit_ratio, random);
-  std::vector<RepairStep> steps;
-  while (steps.size() < max_move_count) {
-    std::optional<RepairStep> step = rebalancer.PlanNextMove();
-    if (!step) break;
-    steps.push_back(*std::move(step));
-  }
-  return steps;
+  MovePlan plan(fleet, overcommit_ratio, random);
+  Rebalancer rebalancer(plan, overcommit_ratio);
+  while (plan.steps().size() < max_move_count && rebalancer.AddNextMove()) continue;
+  return plan.steps();
 }
 
 }  // namespace sidewinder

@@ -71,6 +71,7 @@ class DiskServiceImpl final : public DiskService {
     if (IsMounted()) {
       ReportMountedDisk(report);
       ReportIntegrity(*mounted_->store, report);
+      ReportTrend(report);
     }
     absl::Status error = IsMounted() ? mounted_->prober.GetPersistentError() : mount_error_;
     if (IsMounted()) error.Update(mounter_.GetSpaceError());
@@ -263,6 +264,23 @@ class DiskServiceImpl final : public DiskService {
     report.set_probes_total(mounted_->prober.GetProbeCount());
   }
 
+  // Heartbeats ask for a report often enough, so the meter needs no timer.
+  void ReportTrend(pb::DiskReport& report) const {
+    const MonotonicTime current_time = loop_.GetTime();
+    if (trend_meter_.IsSampleDue(current_time)) {
+      DiskSample sample{
+          .capacity_bytes = report.capacity_bytes(),
+          .background_bytes_per_second = group_.GetBackgroundLimit(report.bandwidth_bytes_per_second())};
+      for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {
+        sample.replicas.push_back({replica_id, replica->GetVolumeSize(),
+                                   mounted_->store->GetAllocatedBytes(replica_id), replica->traffic(),
+                                   replica->IsOpen()});
+      }
+      trend_meter_.AddSample(sample, current_time);
+    }
+    *report.mutable_trend() = trend_meter_.trend();
+  }
+
   // Returns a callback that may be run inside the call that received `callback`.
   StatusCallback DeferCallback(StatusCallback callback) {
     return [this, callback = std::move(callback)](absl::Status status) mutable {
@@ -290,6 +308,7 @@ class DiskServiceImpl final : public DiskService {
   std::optional<MountedDisk> mounted_;
   std::optional<ReplicaCopier> copier_;
   std::optional<BandwidthLearner> bandwidth_learner_;
+  mutable TrendMeter trend_meter_;
   ConnectionTable connections_;
   CallbackScope scope_;
 };

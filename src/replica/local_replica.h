@@ -7,6 +7,7 @@
 #include "proto/replica.pb.h"
 #include "replica/generation_store.h"
 #include "replica/intent_list_budget.h"
+#include "replica/trend_meter.h"
 #include "replica/write_trackers.h"
 #include "store/store.h"
 
@@ -34,6 +35,8 @@ class LocalReplica {
   const std::string& GetDurableLabel() const { return durable_label_ ? *durable_label_ : metadata_.label(); }
   // True if a SetLabel may have succeeded without reaching the disk, in this mount or an earlier one.
   bool MayLackLabelUpdate() const;
+  uint64_t GetVolumeSize() const { return std::max(label_size_bytes_, metadata_.granted_size_bytes()); }
+  ReplicaTraffic& traffic() { return traffic_; }
   WriteTrackers& write_trackers() { return write_trackers_; }
   // Must precede each write of a stream.
   void RecordWrite(ByteRange range, uint64_t sequence);
@@ -135,6 +138,7 @@ class LocalReplica {
   uint64_t last_update_number_ = 0;
   Task drain_task_;
   WriteTrackers write_trackers_;
+  ReplicaTraffic traffic_;
   // The write intent of this mount, in finer units than the store's. It proves that a stale peer's block is
   // current where this replica's is damaged. It is complete once a clear has removed the earlier mounts'
   // intent.

@@ -50,10 +50,12 @@ Stream::~Stream() {
   *self_ = nullptr;
   disk_.admission.RemoveCandidate(replica_.id());
   disk_.scheduler.RemoveStream(key_);
+  replica_.traffic().SetOutstandingCount(0, disk_.loop.GetTime());
   replica_.CloseStream();
 }
 
 void Stream::SubmitDiskRequest(Frame request) {
+  replica_.traffic().StartRequest(request.header, disk_.loop.GetTime());
   if (request.header.IsBackground()) ++unanswered_background_count_;
   disk_.scheduler.SubmitRequest(key_, std::move(request));
 }
@@ -86,6 +88,7 @@ void Stream::StartDiskRequest(Frame request, const RequestScheduler::StartedRequ
 }
 
 void Stream::AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer> data) {
+  replica_.traffic().FinishRequest(request, disk_.loop.GetTime());
   if (request.IsBackground()) {
     --unanswered_background_count_;
     recent_background_bytes_ += request.length;

@@ -40,6 +40,22 @@ std::string FormatControllers(const admin::ClusterStatus& status) {
                      FormatOptionalText(status.leader()), fmt::join(labels, " and "));
 }
 
+std::vector<TableRow> FormatMoveRows(const admin::ClusterStatus& status) {
+  constexpr int kMaxShownMoveCount = 5;
+  std::vector<TableRow> rows = {
+      {"moves:", status.automatic_moves_paused() ? "automatic moves are paused" : "automatic moves are on"}};
+  for (int index = 0; index < std::min(status.moves_size(), kMaxShownMoveCount); ++index) {
+    const admin::Move& move = status.moves(index);
+    const std::string source =
+        move.from_server().empty() ? "" : fmt::format(" from {}/{}", move.from_server(), move.from_disk());
+    rows.push_back({"", fmt::format("{}{} to {}/{}, {} remaining: {}", move.volume(), source,
+                                    move.to_server(), move.to_disk(), FormatSize(move.remaining_bytes()),
+                                    FormatOptionalText(move.reason()))});
+  }
+  if (status.moves_size() > kMaxShownMoveCount) rows.push_back({"", "--json lists more"});
+  return rows;
+}
+
 std::string FormatClusterStatus(const Arguments& arguments, const admin::ClusterStatus& status) {
   const admin::Traffic& traffic = status.traffic();
   std::vector<TableRow> rows = FormatHealthRows(arguments, status);
@@ -77,6 +93,7 @@ std::string FormatClusterStatus(const Arguments& arguments, const admin::Cluster
           {"resync:", fmt::format("{}, {} remaining", FormatRate(traffic.resync_bytes_per_second()),
                                   FormatSize(status.resync_remaining_bytes()))},
       });
+  std::ranges::move(FormatMoveRows(status), std::back_inserter(rows));
   return FormatTable(rows);
 }
 

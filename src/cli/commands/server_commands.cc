@@ -23,6 +23,7 @@ std::string FormatServerTable(const Arguments& arguments, const admin::ListServe
     const std::string state = FormatState(arguments, Server::State_Name(server.state())) +
                               (server.lost() ? ",lost" : "") + (server.draining() ? ",draining" : "") +
                               (server.maintenance_end_unix_milliseconds() != 0 ? ",maintenance" : "") +
+                              (server.unreachable_from_hosts() ? ",unreachable" : "") +
                               (server.refreshed() ? "" : " (not refreshed)");
     rows.push_back({server.name(), state, FormatOptionalText(server.failure_domain()),
                     std::to_string(server.disks_size()), std::to_string(server.replica_count()),
@@ -42,7 +43,9 @@ std::string FormatDiskTable(const Arguments& arguments, const Server& server) {
     std::string state = report.is_being_checked() ? "checking" : pb::DiskReport::State_Name(report.state());
     if (!server.refreshed()) state = "unknown";
     rows.push_back({std::to_string(report.index()),
-                    FormatState(arguments, state) + (disk.draining() ? ",draining" : ""),
+                    FormatState(arguments, state) + (disk.draining() ? ",draining" : "") +
+                        (disk.flapping() ? ",flapping" : "") +
+                        (report.trend().hot_seconds() > 0 ? ",hot" : ""),
                     std::to_string(disk.replica_count()), FormatSize(report.allocated_bytes()),
                     FormatSize(disk.provisioned_bytes()), FormatSize(report.capacity_bytes()), report.path(),
                     FormatOptionalText(report.error())});
@@ -270,6 +273,14 @@ absl::Status RebalanceServers(const Arguments& arguments, AdminClient& client) {
                       reply.moves().empty() ? "No move improves the balance." : FormatTable(rows));
 }
 
+absl::Status SetAutomaticMoves(bool is_paused, const Arguments& arguments, AdminClient& client) {
+  admin::SetAutomaticMovesRequest request;
+  request.set_paused(is_paused);
+  SW_RETURN_IF_ERROR(client.Call(&AdminStub::SetAutomaticMoves, request).status());
+  return PrintConfirmation(arguments, is_paused ? "Paused automatic moves. Those in progress continue."
+                                                : "Resumed automatic moves.");
+}
+
 absl::Status SetBackgroundLimit(const Arguments& arguments, AdminClient& client) {
   if (arguments.IsGiven("--fraction") == arguments.IsGiven("--reset")) {
     return absl::InvalidArgumentError("exactly one of --fraction and --reset is required");
@@ -327,6 +338,10 @@ std::vector<Command> DefineServerSubcommands() {
        BindAdminClient(RebalanceServers),
        {MakeOption("--max-moves", kInteger, "Maximum move count").RejectZero().SetDefault("100"), dry_run,
         MakeFlag("--wait", "Return when the moves have ended"), MakeTimeoutOption()}},
+      {"pause-moves", "Start no more moves off full, hot and flapping disks",
+       BindAdminClient(std::bind_front(SetAutomaticMoves, /*is_paused=*/true))},
+      {"resume-moves", "Undo pause-moves",
+       BindAdminClient(std::bind_front(SetAutomaticMoves, /*is_paused=*/false))},
       {"background-limit",
        "Set the bandwidth share of resync, rebuild and scrub until the next restart",
        BindAdminClient(SetBackgroundLimit),

@@ -5,6 +5,7 @@
 #include "controller/leader/restore_recovery.h"
 #include "controller/leader/server_audit.h"
 #include "controller/operations/maintenance_operations.h"
+#include "controller/operations/move_operations.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/restore_operations.h"
 #include "controller/operations/volume_operations.h"
@@ -64,7 +65,9 @@ Duration LeaderLoop::RunOnce() {
   const MonotonicTime start_time = GetMonotonicTime();
   if (!term_ || start_time - last_pass_time_ > kMaxObservationGap) {
     spdlog::info("leading repairs");
-    term_.emplace(Term{RepairPlanner(context_.policy, GetThreadRandom()())});
+    term_.emplace(Term{RepairPlanner(context_.policy, GetThreadRandom()()),
+                       AutomaticMovePlanner(context_.policy, GetThreadRandom()()),
+                       ServerMonitor(context_.policy)});
   }
   last_pass_time_ = start_time;
   absl::erase_if(next_submit_times_, [&](const auto& entry) { return entry.second <= start_time; });
@@ -90,6 +93,7 @@ Duration LeaderLoop::RunOnce() {
               [this, step] { return ExecuteRepairStep(context_, step).status(); });
   }
   StartMaintenanceExpiry(fleet.topology);
+  if (is_presence_known) StartAutomaticMoves(fleet);
   StartReclamation(fleet.topology);
   StartLabelUpdates(fleet);
   StartScrubs(fleet);
@@ -138,6 +142,17 @@ void LeaderLoop::StartMaintenanceExpiry(const Topology& topology) {
        term_->maintenance_timer.FindExpiredMaintenance(topology, GetMonotonicTime(), GetUnixMilliseconds())) {
     SubmitJob(jobs_, "end the maintenance of " + server,
               std::bind_front(EndExpiredMaintenance, context_, server, maintenance_id));
+  }
+}
+
+void LeaderLoop::StartAutomaticMoves(const FleetSnapshot& fleet) {
+  for (const ServerSuspicion& suspicion : term_->server_monitor.ObserveFleet(fleet, last_pass_time_))
+    SubmitJob(jobs_, "flag server " + suspicion.server,
+              std::bind_front(StoreServerSuspicion, context_, suspicion));
+  for (const RepairStep& step :
+       term_->move_planner.PlanMoves(fleet, last_pass_time_, GetUnixMilliseconds())) {
+    jobs_.SubmitIfIdle("move volume " + step.volume->layout().name(),
+                       [this, step] { return ExecuteRepairStep(context_, step).status(); });
   }
 }
 

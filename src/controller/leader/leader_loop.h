@@ -6,8 +6,10 @@
 #include "controller/context.h"
 #include "controller/leader/server_audit.h"
 #include "controller/work_queue.h"
+#include "policy/automatic_moves.h"
 #include "policy/repair_planner.h"
 #include "policy/server_maintenance.h"
+#include "policy/server_monitor.h"
 
 namespace sidewinder {
 
@@ -29,6 +31,8 @@ class LeaderLoop {
   // What the loop remembers while it leads.
   struct Term {
     RepairPlanner planner;
+    AutomaticMovePlanner move_planner;
+    ServerMonitor server_monitor;
     absl::flat_hash_map<VolumeId, SharedVolume> previous_volumes;  // Of the last pass.
     std::map<std::string, Audit> audits;
     std::set<VolumeId> scrubbed_volume_ids;
@@ -41,6 +45,7 @@ class LeaderLoop {
   void SubmitJob(WorkQueue& queue, const std::string& key, WorkQueue::Job job);
   void StartAudits(const FleetSnapshot& fleet);
   void StartMaintenanceExpiry(const Topology& topology);
+  void StartAutomaticMoves(const FleetSnapshot& fleet);
   void StartReclamation(const Topology& topology);
   void StartLabelUpdates(const FleetSnapshot& fleet);
   void StartScrubs(const FleetSnapshot& fleet);

@@ -10,6 +10,7 @@
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/restore_operations.h"
 #include "policy/cluster_health.h"
+#include "policy/move_history.h"
 #include "policy/rebalance.h"
 #include "policy/redundancy.h"
 #include "policy/restore_progress.h"
@@ -237,15 +238,9 @@ absl::StatusOr<admin::RebalanceReply> RebalanceDisks(const ControllerContext& co
       request.max_move_count() == 0 ? kDefaultMaxMoveCount : request.max_move_count();
   const auto steps = PlanRebalance(fleet, context.policy.overcommit_ratio, max_move_count, GetThreadRandom());
   admin::RebalanceReply reply;
-  for (const RepairStep& step : steps) {
-    const pb::ReplicaLocation& old_replica = *FindReplica(*step.volume, step.old_replica_id);
-    admin::Move& move = *reply.add_moves();
-    move.set_volume(step.volume->layout().name());
-    move.set_from_server(old_replica.server());
-    move.set_from_disk(old_replica.disk_index());
-    move.set_to_server(step.replica.server());
-    move.set_to_disk(step.replica.disk_index());
-  }
+  for (const RepairStep& step : steps)
+    *reply.add_moves() =
+        DescribeMove(*step.volume, MakeMoveRecord(step, /*unix_milliseconds=*/0), step.replica);
   if (request.dry_run()) return reply;
   SW_RETURN_IF_ERROR(RunForEach(steps, NodeClient::kFanOut, [&](const RepairStep& step) {
     return ExecuteRepairStep(context, step).status();

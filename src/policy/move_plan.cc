@@ -1,0 +1,144 @@
+#include "policy/move_plan.h"
+
+#include "policy/move_history.h"
+#include "policy/server_record.h"
+
+namespace sidewinder {
+namespace {
+
+const char* DescribeMoveCause(pb::MoveCause cause) {
+  switch (cause) {
+    case pb::MOVE_CAUSE_FULL_DISK:
+      return "the disk is running out of space";
+    case pb::MOVE_CAUSE_HOT_DISK:
+      return "the disk is overloaded";
+    case pb::MOVE_CAUSE_FLAPPING_DISK:
+      return "the disk keeps becoming unavailable";
+    default:
+      return "rebalance";
+  }
+}
+
+}  // namespace
+
+MovePlan::MovePlan(const FleetSnapshot& fleet, double overcommit_ratio, std::mt19937_64& random,
+                   const std::vector<RepairStep>& pending_steps)
+    : topology_(fleet.topology), placer_(topology_, overcommit_ratio, random) {
+  for (const auto& [name, server] : topology_.servers) {
+    for (const pb::DiskReport& report : server->report().disks()) {
+      if (report.capacity_bytes() == 0 || !disk_indexes_.emplace(report.disk_id(), disks_.size()).second)
+        continue;
+      disks_.push_back({.server = server.get(),
+                        .report = &report,
+                        .space = placer_.GetDiskSpace(*server, report),
+                        .is_usable = placer_.FindServerConflict(*server, {}) == nullptr &&
+                                     !server->has_maintenance() && report.state() == pb::DiskReport::UP &&
+                                     !IsDiskDraining(*server, report.disk_id()) &&
+                                     !IsDiskSuspect(*server, report)});
+    }
+  }
+  for (const SharedVolume& volume : fleet.volumes) IndexVolume(volume);
+  SubtractDeletedReplicas(fleet);
+  for (const RepairStep& step : pending_steps) CountStep(step);
+}
+
+void MovePlan::IndexVolume(const SharedVolume& volume) {
+  const VolumeHealth health = AssessVolume(*volume, topology_);
+  const bool is_stalled = health.state == pb::admin::Volume::STALLED;
+  const bool is_movable =
+      !is_stalled && !health.has_damage && health.replicas.size() > 1 && !HasRetiringReplica(*volume);
+  const auto non_source_count =
+      std::ssize(health.replicas) - std::ranges::count_if(health.replicas, &ReplicaAssessment::IsSource);
+  for (const ReplicaAssessment& replica : health.replicas) {
+    Disk* disk = FindDisk(*replica.location);
+    if (disk == nullptr) continue;
+    const ReplicaId replica_id = replica.location->replica_id();
+    disk->is_repairing |= non_source_count > 0 && !is_stalled;
+    const bool is_flapping = ContainsId(disk->server->flapping_disk_ids(), disk->report->disk_id());
+    if (is_movable && (health.is_settled || (is_flapping && non_source_count == !replica.IsSource())))
+      disk->replicas.push_back({volume, replica.location});
+    // The move of a stalled volume may never end, so it neither frees space nor delays other moves.
+    if (!replica.location->retiring() || is_stalled) continue;
+    disk->space = disk->space - DiskSpace{static_cast<double>(volume->layout().size_bytes()),
+                                          GetExpectedBytes(topology_, *replica.location)};
+    const pb::VolumeRecord::Move* move = FindMoveFrom(*volume, replica_id);
+    const pb::ReplicaLocation* target = move != nullptr ? FindReplica(*volume, move->replica_id()) : nullptr;
+    if (target != nullptr) CountMove(*replica.location, *target, move->cause());
+  }
+}
+
+// A disk still reports a replica for a moment after its volume's record has dropped it.
+void MovePlan::SubtractDeletedReplicas(const FleetSnapshot& fleet) {
+  absl::flat_hash_set<uint32_t> stored_ids;
+  for (const SharedVolume& volume : fleet.volumes) {
+    for (const pb::ReplicaLocation* replica : ListStoredReplicas(*volume))
+      stored_ids.insert(static_cast<uint32_t>(replica->replica_id()));
+  }
+  for (const auto& [name, server] : topology_.servers) {
+    for (const pb::OrphanedReplica& orphan : server->orphaned_replicas())
+      stored_ids.insert(static_cast<uint32_t>(orphan.replica_id()));
+  }
+  for (Disk& disk : disks_) {
+    for (const uint32_t replica_id : disk.report->nonempty_replica_ids()) {
+      if (stored_ids.contains(replica_id)) continue;
+      pb::ReplicaLocation replica;
+      replica.set_server(disk.GetServerName());
+      replica.set_disk_id(disk.report->disk_id());
+      replica.set_replica_id(replica_id);
+      disk.space.expected_bytes -= GetExpectedBytes(topology_, replica);
+    }
+  }
+}
+
+DiskSpace MovePlan::GetReplicaSpace(const Replica& replica) const {
+  const pb::ReplicaLocation& source = GetCopySource(*replica.volume, replica.location->replica_id());
+  return {static_cast<double>(replica.volume->layout().size_bytes()),
+          std::max(GetExpectedBytes(topology_, *replica.location), GetExpectedBytes(topology_, source))};
+}
+
+int MovePlan::CountMoves(pb::MoveCause cause, const std::string& server) const {
+  const auto entry = move_counts_.find(std::pair(cause, server));
+  return entry == move_counts_.end() ? 0 : entry->second;
+}
+
+bool MovePlan::CanPlace(const PlacementRequest& request, const Disk& target) const {
+  return target.is_usable && placer_.FindServerConflict(*target.server, request) == nullptr &&
+         placer_.HasCapacity(*target.server, *target.report, request);
+}
+
+void MovePlan::AddMove(const Replica& replica, const Disk& target, pb::MoveCause cause) {
+  steps_.push_back({.kind = RepairStep::Kind::kReplace,
+                    .volume = replica.volume,
+                    .replica = placer_.MakeLocation(*target.server, *target.report),
+                    .old_replica_id = replica.location->replica_id(),
+                    .reason = DescribeMoveCause(cause),
+                    .cause = cause});
+  CountStep(steps_.back());
+}
+
+void MovePlan::CountStep(const RepairStep& step) {
+  const pb::VolumeLayout& layout = step.volume->layout();
+  const Replica replica{step.volume, FindReplica(*step.volume, step.old_replica_id)};
+  const DiskSpace space = GetReplicaSpace(replica);
+  if (Disk* source = FindDisk(*replica.location)) source->space = source->space - space;
+  if (Disk* target = FindDisk(step.replica)) target->space = target->space + space;
+  moving_volume_ids_.insert(layout.volume_id());
+  placer_.CountPendingReplica(
+      {step.replica, layout.size_bytes(), GetCopySource(*step.volume, step.old_replica_id)});
+  CountMove(*replica.location, step.replica, step.cause);
+}
+
+void MovePlan::CountMove(const pb::ReplicaLocation& source, const pb::ReplicaLocation& target,
+                         pb::MoveCause cause) {
+  if (Disk* disk = FindDisk(source)) ++disk->outgoing_count;
+  if (Disk* disk = FindDisk(target)) ++disk->incoming_count;
+  for (const std::string& server : std::set<std::string>{"", source.server(), target.server()})
+    ++move_counts_[{cause, server}];
+}
+
+MovePlan::Disk* MovePlan::FindDisk(const pb::ReplicaLocation& replica) {
+  const auto index = disk_indexes_.find(replica.disk_id());
+  return index == disk_indexes_.end() ? nullptr : &disks_[index->second];
+}
+
+}  // namespace sidewinder
