@@ -33,3 +33,5 @@ It also waits for such a connection's reads, and for writes that a volume limit 
 **Still open,** found by an independent model tester of the fixes. The fix lets the write be dropped, without a log line, if the new owner writes any range and its daemon then restarts
 (`test_final_write_on_a_former_owner_survives_a_restart_of_the_new_one`). It was kept: that takes a second fault, while the hang took one, and the forced detach that ended the hang
 dropped the same write. The handover also waits for the write of a connection that has closed without `NBD_CMD_DISC` (`test_abandoned_write_beside_a_final_write_blocks_no_handover`).
+
+**Since 3.0,** [client-fencing.md](client-fencing.md) replaces the open cases above, and some of their tests.

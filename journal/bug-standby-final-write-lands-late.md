@@ -29,3 +29,5 @@ also counted completions just before it. Tests: `test_acknowledged_write_after_a
 
 An independent model tester of the final changes got that `EIO` again with two such connections: the backdating of the second took the first one's write as recent.
 Each connection now keeps its backdated time (the same test, with `connection_count=2`).
+
+**Since 3.0,** [client-fencing.md](client-fencing.md) replaces the open cases above, and some of their tests.

@@ -37,3 +37,5 @@ The next attempt drained only during an outgoing migration. An independent model
 during a save lost data again, and a VM that was paused and then migrated to 4ed11a3 never ran its write. No stop drains a held write now. That release resumes at the used index
 of the available ring, which is wrong once a later request has completed first, so a stop writes the unfinished requests back to those consumed entries, and logs the page.
 Tests: `test_terminated_destination_spares_a_resumed_source_that_it_never_reached`, `test_write_that_waits_at_the_stop_completes_with_an_older_destination`.
+
+**Since 3.0,** [client-fencing.md](client-fencing.md) replaces the open cases above, and some of their tests.

@@ -17,3 +17,5 @@ The cost: beside such an idle guest, a new writer waits for those 17 s. Readers 
 **Test.** `test_write_of_terminated_vm_precedes_its_successor_on_the_same_host` in `tests/integration/cases/test_old_client_writes.py`.
 
 **Still open,** found by an independent model tester of this fix. The old VM still overwrites its successor beside a standby, after a second restart, and with 40 queued writes beside a frozen disk. The wait also caused three regressions: `status` does not show it, a detach drops the waiting final write of a half-closed connection, and a vhost-user hot plug blocks the running QEMU for up to 17 s. The fix stays, since it prevents the loss of acknowledged data. Holding the writes in the attachment, instead of the session, was not tried. Tests: tests/integration/cases/test_absent_clients.py.
+
+**Since 3.0,** [client-fencing.md](client-fencing.md) replaces the open cases above, and some of their tests.

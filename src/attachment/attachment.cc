@@ -49,6 +49,7 @@ absl::Status Attachment::ApplyAssignment(const pb::Assignment& update) {
   if (removal_start_time_)
     return absl::UnavailableError(fmt::format("volume={} is being detached", GetName()));
   if (update.sequence() > assignment().sequence()) {
+    if (update.return_sequence() > assignment().sequence()) AbandonMigration();  // It has missed a detach.
     pb::Assignment merged = update;
     *merged.mutable_layout() = assignment().layout();
     environment_.state_file.StoreAssignment(merged);
@@ -74,7 +75,10 @@ absl::Status Attachment::StartRemoval(uint64_t sequence) {
     return absl::FailedPreconditionError(fmt::format("volume={}: sequence={} is below the held sequence={}",
                                                      GetName(), sequence, assignment().sequence()));
   }
-  if (!removal_start_time_) removal_start_time_ = environment_.loop.GetTime();
+  if (!removal_start_time_) {
+    removal_start_time_ = environment_.loop.GetTime();
+    AbandonMigration();
+  }
   ScheduleReconcile();
   absl::Status status = UpdateSockets();
   if (mirror_phase_ == MirrorPhase::kDraining && environment_.handler.HasFinalRequests() && !CanDetach() &&
@@ -83,6 +87,11 @@ absl::Status Attachment::StartRemoval(uint64_t sequence) {
         "volume={} waits for its replicas to store the last writes of a closed connection", GetName())));
   }
   return status;
+}
+
+// The next attachment knows nothing of the peer's writes, and would run the writes that these clients repeat.
+void Attachment::AbandonMigration() {
+  if (assignment().mode() == pb::ATTACHMENT_MODE_STANDBY) router_.SupersedeWaitingClients();
 }
 
 void Attachment::ApplyLayout(const pb::VolumeLayout& layout) {
@@ -253,21 +262,35 @@ bool Attachment::CanDetach() const {
       return (!is_open || tracker_->IsIdle()) && current_time >= *removal_start_time_ + kFinalRequestTimeout;
     return is_open || current_time >= *removal_start_time_ + kOpenBeforeRemovalTimeout;
   }
-  // In a handover a guest stays connected, so none of its requests may be aborted. The peer repeats its
-  // reads, and the router its final writes.
-  const bool is_silent = status.silence_duration >= kFinalWriteSilenceTimeout &&
-                         tracker_->GetOldestWait() >= kFinalWriteSilenceTimeout;
-  const bool is_request_awaited =
-      tracker_->GetRequestCount() >
-          forwarded_read_count_ + (is_silent ? router_.CountRunningFinalWrites() : 0) &&
-      (environment_.handler.MayHaveGuest() || environment_.handler.HasFinalRequests());
-  if (is_request_awaited || router_.IsReportingOverwrite()) return false;
+  if (HasRequestThatDelaysHandover(status) || router_.IsReportingOverwrite() ||
+      router_.IsReportingRevocation())
+    return false;
   // The state of a restarted mirror may be the only record of its writes.
   return is_open || (!status.has_unreportable_state && status.generation != 0 &&
                      current_time >= mirror_start_time_ + kOpenBeforeHandoverTimeout &&
                      std::ranges::none_of(status.replicas, [](const ReplicaStatus& replica) {
                        return replica.is_connected && !replica.is_excluded;
                      }));
+}
+
+// In a handover a guest stays connected, so none of its requests may be aborted. The peer repeats its reads.
+bool Attachment::HasRequestThatDelaysHandover(const MirrorStatus& status) const {
+  if (!environment_.handler.MayHaveGuest() && !environment_.handler.HasFinalRequests()) return false;
+  const bool is_silent = status.silence_duration >= kFinalWriteSilenceTimeout &&
+                         tracker_->GetOldestWait() >= kFinalWriteSilenceTimeout;
+  return std::ranges::any_of(tracker_->ListClients(), [&](BlockDevice::ClientId client) {
+    return client != this && (!is_silent || GetConnectionState(client) == ConnectionState::kOpen);
+  });
+}
+
+void Attachment::RecordDiscardedWrites(size_t write_count, std::string_view reason) {
+  constexpr Duration kLogInterval = 1s;
+  counters_.discarded_write_count += write_count;
+  if (write_count == 0 || environment_.loop.GetTime() < next_discard_log_time_) return;
+  next_discard_log_time_ = environment_.loop.GetTime() + kLogInterval;
+  spdlog::warn(
+      "volume={}: discarding unacknowledged writes of a disconnected client, discarded_write_count={}: {}",
+      GetName(), counters_.discarded_write_count, reason);
 }
 
 void Attachment::HandleMirrorEvent(const MirrorEvent& event) {
@@ -315,9 +338,8 @@ void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> 
         absl::InvalidArgumentError(fmt::format("offset={} length={} is not a valid read of size={}",
                                                range.offset, range.length, router_.GetSize())));
   }
-  ++forwarded_read_count_;
-  tracker_->Read(range, [this, callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
-    --forwarded_read_count_;
+  tracker_->SelectClient(this);
+  tracker_->Read(range, [callback = std::move(callback)](absl::StatusOr<BufferList> data) mutable {
     if (!data.ok() && !absl::IsAborted(data.status())) data = absl::DataLossError(data.status().message());
     callback(std::move(data));
   });

@@ -52,6 +52,8 @@ class Attachment final : private MigrationRouter::Owner {
   void CancelAbandonedRequests();
   // Exempts the requests that preceded an orderly disconnect from the limits. Returns whether any remains.
   bool FlushFinalRequests();
+  // Logs and counts writes that preceded an orderly disconnect, and may not have run in full.
+  void RecordDiscardedWrites(size_t write_count, std::string_view reason) override;
 
   pb::AttachmentStatus GetStatus() const;
   VolumeCounters GetCounters() const;
@@ -72,6 +74,7 @@ class Attachment final : private MigrationRouter::Owner {
   };
 
   const std::string& GetName() const { return assignment().layout().name(); }
+  void AbandonMigration();
   void ApplyLayout(const pb::VolumeLayout& layout);
   absl::Status UpdateSockets();
   bool ShouldListen() const;
@@ -84,6 +87,12 @@ class Attachment final : private MigrationRouter::Owner {
   void HandlePeerSize(uint64_t size) override;
   Duration GetServerSilence() const override { return mirror_->GetStatus().silence_duration; }
   uint64_t GetLastWriteSequence() const override { return mirror_ ? mirror_->GetLastWriteSequence() : 0; }
+  ConnectionState GetConnectionState(BlockDevice::ClientId client) const override {
+    return environment_.handler.GetConnectionState(client);
+  }
+  ClientOrigin GetClientOrigin(uint64_t guest_id) const override {
+    return environment_.handler.GetClientOrigin(guest_id);
+  }
   void RevokeProcess(uint64_t guest_id) override { environment_.handler.RevokeProcess(guest_id); }
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.
@@ -92,6 +101,7 @@ class Attachment final : private MigrationRouter::Owner {
   void AdvanceMirrorPhase();
   void CreateMirror();
   bool CanDetach() const;
+  bool HasRequestThatDelaysHandover(const MirrorStatus& status) const;
   void ReportStoredDetach();
 
   void HandleMirrorEvent(const MirrorEvent& event);
@@ -104,7 +114,7 @@ class Attachment final : private MigrationRouter::Owner {
   ActivityMeter activity_meter_{environment_.loop.GetTime()};
   MonotonicTime mirror_start_time_;
   bool is_mirror_restarted_ = false;
-  size_t forwarded_read_count_ = 0;  // Of the requests in `tracker_`.
+  MonotonicTime next_discard_log_time_;
   uint64_t peer_size_ = 0;
   ServerProbe server_probe_{environment_.loop, environment_.network};
   MirrorPhase mirror_phase_ = MirrorPhase::kAbsent;

@@ -27,6 +27,12 @@ class AttachmentHandler {
   virtual bool MayHaveGuest() { return true; }
   // True while requests that preceded an orderly disconnect are outstanding. Those must still run.
   virtual bool HasFinalRequests() { return false; }
+  // For a client with outstanding requests.
+  virtual ConnectionState GetConnectionState(BlockDevice::ClientId /*client*/) const {
+    return ConnectionState::kOpen;
+  }
+  // For a process whose connection has just been admitted.
+  virtual ClientOrigin GetClientOrigin(uint64_t /*guest_id*/) const { return ClientOrigin::kTool; }
 
   // Refuses that client process from now on, if it is connected or has lost its connection.
   virtual void RevokeProcess(uint64_t /*guest_id*/) {}

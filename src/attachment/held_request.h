@@ -6,6 +6,12 @@
 
 namespace sidewinder {
 
+enum class ConnectionState {
+  kOpen,
+  kFinal,      // Closed after NBD_CMD_DISC, so its writes should still run.
+  kAbandoned,  // Closed without it.
+};
+
 inline absl::Status MakeDisconnectedError() { return absl::AbortedError("the guest has disconnected"); }
 
 // Removes the requests of `client` from `requests`, and returns them.

@@ -27,6 +27,7 @@ void MigrationRouter::SetLocalDevice(BlockDevice* device) {
   for (auto& [call_id, reads] : std::exchange(forwarded_reads_, {}))
     std::ranges::move(reads, std::back_inserter(waiting_reads_));
   for (WaitingRead& read : std::exchange(waiting_reads_, {})) {
+    selected_client_ = read.client;
     if (read.callback) Read(read.range, std::move(read.callback));
   }
   SubmitOrderedWrites();
@@ -43,11 +44,10 @@ void MigrationRouter::SetPeer(const std::string& host) {
   ResetOwnerExchange();
   peer_writes_ = PeerWrites(waiting_writers_.GetWriteTimeBound());
   waiting_writers_.ApplyPeerState({});
+  resume_detector_.ResetPeer();
   for (WaitingWrite& write : waiting_writes_) {
     if (!IsUnordered(write)) continue;
-    spdlog::warn(
-        "discarding a closed connection's write at offset={} length={}: the other host never learned of it",
-        write.range.offset, write.range.length);
+    owner_.RecordDiscardedWrites(1, "the other host has left without learning of them");
     write.remaining = {};
     write.close_time.reset();
   }
@@ -75,6 +75,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
     entry.set_is_final(write.close_time.has_value());
   }
   waiting_writers_.AddToState(state);
+  resume_detector_.AddToState(state, peer_link_.last_start_time());
   peer_writes_.AddOverwrittenRanges(state);
   *state.mutable_guest_report() = guest_history_.report();
   state.mutable_guest_report()->set_last_write_sequence(owner_.GetLastWriteSequence());
@@ -89,6 +90,8 @@ void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
   is_flushing_ = false;
   peer_writes_.ApplyState(state, loop_.GetTime());
   waiting_writers_.ApplyPeerState(state);
+  for (const uint64_t guest_id : resume_detector_.ApplyPeerState(state, local_device_ == nullptr))
+    owner_.RevokeProcess(guest_id);
   FailSupersededWrites();
   const auto overwritten_ranges = DecodePeerRanges(state.overwritten_ranges());
   for (WaitingWrite& write : waiting_writes_) {
@@ -101,6 +104,11 @@ void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
   owner_.HandlePeerSize(state.size_bytes());
 }
 
+void MigrationRouter::SupersedeWaitingClients() {
+  waiting_writers_.SupersedeAll();
+  FailSupersededWrites();
+}
+
 void MigrationRouter::FailSupersededWrites() {
   for (WaitingWrite& write : std::exchange(waiting_writes_, {})) {
     if (!FailIfSuperseded(write.client, write.callback)) waiting_writes_.push_back(std::move(write));
@@ -108,21 +116,25 @@ void MigrationRouter::FailSupersededWrites() {
 }
 
 bool MigrationRouter::FailIfSuperseded(ClientId client, StatusCallback& callback) {
-  if (!waiting_writers_.IsSuperseded(client)) return false;
+  if (!waiting_writers_.IsSuperseded(client) && !resume_detector_.IsRevoked(client)) return false;
   loop_.Post(scope_.Bind(std::bind_front(
       std::move(callback), absl::FailedPreconditionError("the other host has resumed writing"))));
   return true;
 }
 
+void MigrationRouter::AddClient(ClientId client, uint64_t process_id) {
+  const ClientOrigin origin = owner_.GetClientOrigin(process_id);
+  waiting_writers_.AddClient(client, process_id, /*is_vm=*/origin != ClientOrigin::kTool);
+  resume_detector_.AddClient(client, process_id, origin, peer_link_.IsSynchronized());
+}
+
 void MigrationRouter::RemoveClient(ClientId client) {
+  resume_detector_.RemoveClient(client);
   waiting_writers_.RemoveClient(client);
   for (WaitingWrite& write : waiting_writes_) {
     if (write.client != client || write.close_time) continue;
     write.close_time = loop_.GetTime();
     write.min_close_time = waiting_writers_.GetInputTime();
-  }
-  for (WaitingWrite& write : running_writes_) {
-    if (write.client == client) write.close_time = loop_.GetTime();
   }
   SchedulePoll();
 }
@@ -135,9 +147,6 @@ void MigrationRouter::CancelClientRequests(ClientId client) {
       if (read.client == client && read.callback)
         cancelled_reads.push_back({client, read.range, std::exchange(read.callback, nullptr)});
     }
-  }
-  for (WaitingWrite& write : running_writes_) {
-    if (write.client == client) write.close_time.reset();
   }
   for (WaitingWrite& write : ExtractClientRequests(waiting_writes_, client))
     write.callback(MakeDisconnectedError());
@@ -155,7 +164,10 @@ bool MigrationRouter::RefuseIfOutOfRange(ByteRange range, Callback& callback) {
 
 void MigrationRouter::Read(ByteRange range, ResultCallback<BufferList> callback) {
   if (RefuseIfOutOfRange(range, callback)) return;
-  if (local_device_ != nullptr) return local_device_->Read(range, std::move(callback));
+  if (local_device_ != nullptr) {
+    local_device_->SelectClient(selected_client_);
+    return local_device_->Read(range, std::move(callback));
+  }
   if (!HasReads()) {
     read_progress_time_ = loop_.GetTime();
     first_failure_time_.reset();
@@ -176,7 +188,10 @@ void MigrationRouter::WriteZeroes(ByteRange range, StatusCallback callback) {
 
 void MigrationRouter::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
   if (RefuseIfOutOfRange(range, callback)) return;
-  if (local_device_ != nullptr) return local_device_->GetAllocatedRanges(range, std::move(callback));
+  if (local_device_ != nullptr) {
+    local_device_->SelectClient(selected_client_);
+    return local_device_->GetAllocatedRanges(range, std::move(callback));
+  }
   // "May hold data" is always a correct answer.
   loop_.Post(
       scope_.Bind([range, callback = std::move(callback)]() mutable { callback(std::vector{range}); }));
@@ -192,7 +207,7 @@ void MigrationRouter::RouteWrite(ByteRange range, Buffer data, StatusCallback ca
   if (local_device_ != nullptr) {
     for (WaitingWrite& write : waiting_writes_) write.remaining.Remove(range);
     if (owner_exchange_time_) return SubmitRepeatableWrite(range, std::move(data), std::move(callback));
-    return SubmitWrite(range, std::move(data), std::move(callback));
+    return SubmitWrite(selected_client_, range, std::move(data), std::move(callback));
   }
   if (waiting_writes_.empty()) peer_link_.Synchronize();
   waiting_writes_.push_back({selected_client_, loop_.GenerateRandom(), range, std::move(data),
@@ -202,9 +217,11 @@ void MigrationRouter::RouteWrite(ByteRange range, Buffer data, StatusCallback ca
   RequestHandoverIfNeeded();
 }
 
-void MigrationRouter::SubmitWrite(ByteRange range, Buffer data, StatusCallback callback) {
+void MigrationRouter::SubmitWrite(ClientId client, ByteRange range, Buffer data, StatusCallback callback) {
   if (RefuseIfOutOfRange(range, callback)) return;
   guest_history_.RecordWrite();
+  if (!peer_host_.empty() && resume_detector_.RecordSubmittedWrite(client)) peer_link_.Synchronize();
+  local_device_->SelectClient(client);
   if (data.empty()) return local_device_->WriteZeroes(range, std::move(callback));
   local_device_->Write(range.offset, std::move(data), std::move(callback));
 }
@@ -214,7 +231,7 @@ void MigrationRouter::SubmitRepeatableWrite(ByteRange range, Buffer data, Status
   const auto entry =
       running_writes_.insert(running_writes_.end(), {selected_client_, 0, range, data, std::move(callback),
                                                      RangeSet(std::span(&range, 1)), *owner_exchange_time_});
-  SubmitWrite(range, std::move(data), [this, entry](const absl::Status& status) {
+  SubmitWrite(selected_client_, range, std::move(data), [this, entry](const absl::Status& status) {
     std::for_each(running_writes_.begin(), entry,
                   [&](WaitingWrite& earlier_write) { earlier_write.remaining.Remove(entry->range); });
     StatusCallback client_callback = std::move(entry->callback);
@@ -225,20 +242,12 @@ void MigrationRouter::SubmitRepeatableWrite(ByteRange range, Buffer data, Status
 
 void MigrationRouter::ResetOwnerExchange() {
   owner_exchange_time_.reset();
-  for (WaitingWrite& write : running_writes_) {
-    write.client = nullptr;
-    write.close_time.reset();
-  }
-}
-
-size_t MigrationRouter::CountRunningFinalWrites() const {
-  return std::ranges::count_if(running_writes_,
-                               [](const WaitingWrite& write) { return write.close_time.has_value(); });
+  for (WaitingWrite& write : running_writes_) write.client = nullptr;
 }
 
 void MigrationRouter::RequeueFinalWrites() {
   for (auto write = running_writes_.rbegin(); write != running_writes_.rend(); ++write) {
-    if (!write->close_time) continue;
+    if (owner_.GetConnectionState(write->client) != ConnectionState::kFinal) continue;
     WaitingWrite& held_write = waiting_writes_.emplace_front(std::exchange(*write, {}));
     held_write.id = loop_.GenerateRandom();
     // So it is unordered until an exchange has announced it.
@@ -250,12 +259,15 @@ void MigrationRouter::RequeueFinalWrites() {
 
 void MigrationRouter::SubmitWaitingWrite(WaitingWrite write) {
   const std::vector<ByteRange> parts = write.remaining.GetRuns();
+  if (write.close_time && parts != std::vector{write.range})
+    owner_.RecordDiscardedWrites(1, "another client may have written the same range since");
   if (parts.empty())
     return loop_.Post(scope_.Bind(std::bind_front(std::move(write.callback), absl::OkStatus())));
   const auto finish_part = JoinCallbacks(parts.size(), std::move(write.callback));
   for (const ByteRange part : parts) {
     SubmitWrite(
-        part, write.data.empty() ? Buffer() : write.data.Slice(part.offset - write.range.offset, part.length),
+        write.client, part,
+        write.data.empty() ? Buffer() : write.data.Slice(part.offset - write.range.offset, part.length),
         finish_part);
   }
 }
@@ -284,10 +296,13 @@ void MigrationRouter::SubmitOrderedWrites() {
 StatusCallback MigrationRouter::TrackWrite(ByteRange range, StatusCallback callback) {
   if (waiting_writers_.StartWrite(selected_client_, /*is_held=*/local_device_ == nullptr))
     ReportOverwrite([] {});
+  if (resume_detector_.StartWrite(selected_client_, waiting_writers_.GetInputTime()))
+    peer_link_.Synchronize();
   return [this, range, client = selected_client_,
           arrival_time = is_flushing_ ? peer_writes_.latest_arrival_time() + 1ns : loop_.GetTime(),
           callback = std::move(callback)](const absl::Status& status) mutable {
     waiting_writers_.FinishWrite(client);
+    resume_detector_.FinishWrite(client);
     if (!status.ok() || !peer_writes_.RecordWrite(range, arrival_time)) return callback(status);
     // The acknowledgement waits for the peer, since a restart of this daemon would lose the record.
     ReportOverwrite(std::bind_front(std::move(callback), status));
@@ -362,10 +377,11 @@ void MigrationRouter::HandleForwardedReads(uint64_t call_id, const absl::StatusO
 // A standby's polls announce its writes, fetch the size, and tell a slow owner from a silent one.
 void MigrationRouter::SchedulePoll() {
   // Repeating what the peer knows would slow the handovers of a host with many volumes.
-  const bool is_idle = !HasReads() && std::ranges::all_of(waiting_writes_, [this](const WaitingWrite& write) {
-    return !write.close_time && peer_link_.IsSynchronized() &&
-           write.arrival_time <= peer_link_.last_start_time();
-  });
+  const bool is_idle = !HasReads() && !IsReportingRevocation() &&
+                       std::ranges::all_of(waiting_writes_, [this](const WaitingWrite& write) {
+                         return !write.close_time && peer_link_.IsSynchronized() &&
+                                write.arrival_time <= peer_link_.last_start_time();
+                       });
   const Duration delay = is_idle ? kIdlePollInterval : kRetryInterval;
   if (local_device_ != nullptr && is_idle) return;
   if (poll_timer_.IsPending() && poll_time_ <= loop_.GetTime() + delay) return;
@@ -379,6 +395,9 @@ void MigrationRouter::SchedulePoll() {
 
 std::string_view MigrationRouter::GetWaitReason() const {
   if (!HasWriteAwaitingHandover()) return "";
+  if (IsReportingRevocation())
+    return "the handover waits for the other host to revoke the destination of an "
+           "undone migration. Stop that QEMU, and detach its host";
   return waiting_writers_.GetWaitReason(peer_link_.last_reply_time());
 }
 
@@ -399,7 +418,8 @@ bool MigrationRouter::HasAwaitedRead() const {
 }
 
 bool MigrationRouter::NeedsHandover() const {
-  if (!GetWaitReason().empty()) return false;
+  if (HasWriteAwaitingHandover() && !waiting_writers_.GetWaitReason(peer_link_.last_reply_time()).empty())
+    return false;
   if (std::ranges::any_of(waiting_writes_, [this](const WaitingWrite& write) { return !IsUnordered(write); }))
     return true;
   // An owner that no server answers is as useless as a silent one.

@@ -23,10 +23,18 @@ Duration RequestTracker::GetOldestWait() const {
   return loop_.GetTime() - start_time;
 }
 
+std::set<BlockDevice::ClientId> RequestTracker::ListClients() const {
+  std::set<ClientId> clients;
+  requests_.VisitSlots([&](const Request& request) {
+    if (request.start_time != MonotonicTime::max()) clients.insert(request.client);
+  });
+  return clients;
+}
+
 template <typename Callback>
 Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_count, Callback callback) {
   const size_t index =
-      requests_.Add({loop_.GetTime(), counters, byte_count,
+      requests_.Add({loop_.GetTime(), selected_client_, counters, byte_count,
                      decltype(Request::callback)(std::in_place_type<Callback>, std::move(callback))});
   loop_.RecordQueueDepth(requests_.size());
   return [this, index](auto result) {

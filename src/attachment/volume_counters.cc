@@ -34,6 +34,7 @@ VolumeCounters& VolumeCounters::operator+=(const VolumeCounters& other) {
   ejection_count += other.ejection_count;
   rejoin_count += other.rejoin_count;
   throttled_request_count += other.throttled_request_count;
+  discarded_write_count += other.discarded_write_count;
   return *this;
 }
 

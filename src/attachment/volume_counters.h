@@ -32,6 +32,7 @@ struct VolumeCounters {
   uint64_t ejection_count = 0;
   uint64_t rejoin_count = 0;
   uint64_t throttled_request_count = 0;
+  uint64_t discarded_write_count = 0;  // See Attachment::RecordDiscardedWrites.
 
   VolumeCounters& operator+=(const VolumeCounters& other);
 };

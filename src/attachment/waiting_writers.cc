@@ -50,8 +50,9 @@ void WaitingWriters::EraseWriter(int index) {
   state_file_.StoreWriters(stored_);
 }
 
-void WaitingWriters::AddClient(BlockDevice::ClientId client, uint64_t process_id) {
-  Client& entry = clients_[client] = {.process_id = process_id, .connect_time = loop_.GetTime()};
+void WaitingWriters::AddClient(BlockDevice::ClientId client, uint64_t process_id, bool is_vm) {
+  Client& entry =
+      clients_[client] = {.process_id = process_id, .is_vm = is_vm, .connect_time = loop_.GetTime()};
   for (const pb::StoredWriters::Client& stored_client : stored_.clients()) {
     const MonotonicTime seen_time = DecodeStoredTime(stored_client.seen_nanoseconds());
     if (stored_client.process_id() == process_id && seen_time < start_time_ &&
@@ -137,6 +138,14 @@ void WaitingWriters::SetMigrating(bool is_migrating) {
   }
 }
 
+void WaitingWriters::SupersedeAll() {
+  for (pb::StoredWriters::Writer& writer : *stored_.mutable_writers()) writer.set_is_superseded(true);
+  for (const pb::StoredWriters::Client& stored_client : stored_.clients()) {
+    if (!IsConnected(stored_client.process_id())) revoke_process_(stored_client.process_id());
+  }
+  state_file_.StoreWriters(stored_);
+}
+
 std::string_view WaitingWriters::GetWaitReason(MonotonicTime peer_reply_time) const {
   constexpr Duration kPeerReplyLifetime = 2s;  // Longer than the interval of idle polls.
   constexpr Duration kMaxUnreportedWait = 2s;
@@ -148,14 +157,14 @@ std::string_view WaitingWriters::GetWaitReason(MonotonicTime peer_reply_time) co
     if (loop_.GetTime() >= peer_reply_time + kPeerReplyLifetime &&
         (has_outage ||
          loop_.GetTime() >= DecodeStoredTime(writer.start_nanoseconds()) + kMaxUnreportedWait)) {
-      return "an NBD client's write waits for the other host to confirm that its client has not resumed. If "
-             "it "
-             "has not, detach that host";
+      return "an NBD client's write waits for the other host to confirm that its client has not resumed. "
+             "If it has not, detach that host";
     }
-    if (has_outage && peer_write_time_ >= DecodeStoredTime(writer.outage_nanoseconds()) + kMinWaitDuration) {
+    const auto write_time =
+        entry.is_vm ? std::max(peer_write_time_, peer_write_time_bound_) : peer_write_time_;
+    if (has_outage && write_time >= DecodeStoredTime(writer.outage_nanoseconds()) + kMinWaitDuration) {
       return "an NBD client's write may be older than writes on the other host, since this daemon was down. "
-             "Stop "
-             "the QEMU that is not in use, or detach its host";
+             "Detach the host whose QEMU is not in use";
     }
   }
   return "";
@@ -233,12 +242,17 @@ void WaitingWriters::AddToState(pb::PeerState& state) const {
   std::optional<MonotonicTime> write_time;
   for (const auto& [client, entry] : clients_) write_time = std::max(write_time, entry.write_time);
   if (write_time) state.set_client_write_age_microseconds((loop_.GetTime() - *write_time) / 1us);
+  if (stored_.write_deadline_nanoseconds() != 0)
+    state.set_write_age_microseconds((loop_.GetTime() - GetWriteTimeBound()) / 1us);
 }
 
 void WaitingWriters::ApplyPeerState(const pb::PeerState& state) {
   peer_write_time_.reset();
   if (state.has_client_write_age_microseconds())
     peer_write_time_ = DecodePeerAge(state.client_write_age_microseconds(), loop_.GetTime());
+  peer_write_time_bound_.reset();
+  if (state.has_write_age_microseconds())
+    peer_write_time_bound_ = DecodePeerAge(state.write_age_microseconds(), loop_.GetTime());
   peer_start_times_.clear();
   for (int index = 0; index < std::min(state.waiting_writers_size(), kMaxProcessCount); ++index) {
     const pb::PeerWriter& writer = state.waiting_writers(index);

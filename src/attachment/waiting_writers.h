@@ -15,9 +15,9 @@ namespace sidewinder {
 // disconnects.
 //
 // A write that a client repeats after an outage of this daemon has an unknown age. If the other host's client
-// has written since, either the migration has ended after that, or its source has resumed. Only the end of
-// that client's connection, its next write or the operator can tell which, so the handover waits for one of
-// them.
+// has written since, either the migration has ended after that, or its source has resumed. The handover waits
+// for that client's next write or the operator to tell which. A tool's write also runs once that client has
+// disconnected. A VM's does not, since a resumed source can exit too.
 class WaitingWriters {
  public:
   // Longer than an ordinary handover, during which two clients may both write.
@@ -30,13 +30,15 @@ class WaitingWriters {
         stored_(state_file.content().writers()),
         client_timer_(loop) {}
 
-  void AddClient(BlockDevice::ClientId client, uint64_t process_id);
+  void AddClient(BlockDevice::ClientId client, uint64_t process_id, bool is_vm);
   void RemoveClient(BlockDevice::ClientId client);
   // For a client that disconnects. The writes that it sent during a stall may precede the peer's wait, unless
   // a write has completed since.
   void BackdateFinalWrites(BlockDevice::ClientId client);
   // False ends the waits. Superseded processes stay so.
   void SetMigrating(bool is_migrating);
+  // Supersedes every waiting process, and revokes those that have not reconnected and may have a write.
+  void SupersedeAll();
   bool IsSuperseded(BlockDevice::ClientId client) const;
   std::vector<uint64_t> ListSupersededProcesses() const;
   // Returns why a handover could let a write of an abandoned migration run, or an empty string.
@@ -59,6 +61,7 @@ class WaitingWriters {
  private:
   struct Client {
     uint64_t process_id = 0;
+    bool is_vm = false;
     MonotonicTime connect_time;
     std::optional<MonotonicTime> outage_time;  // Set if it may have reconnected for an older request.
     std::optional<MonotonicTime> write_time;
@@ -89,6 +92,7 @@ class WaitingWriters {
   MonotonicTime stall_start_time_;
   MonotonicTime stall_end_time_;                        // Includes the time to read the sockets.
   std::optional<MonotonicTime> peer_write_time_;        // Of its connected clients.
+  std::optional<MonotonicTime> peer_write_time_bound_;  // Of any client.
   std::map<uint64_t, MonotonicTime> peer_start_times_;  // By writer id.
   size_t write_count_ = 0;
   MonotonicTime first_write_time_;  // Since `write_count_` was last 0.

@@ -35,6 +35,10 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
   for (const pb::Event& event : state_file_->content().unreported_events()) context_.reports.AddEvent(event);
 }
 
+ExportedVolume::~ExportedVolume() {
+  if (handle_removed_) attachment_.RecordDiscardedWrites(sockets_.CountFinalWrites(), "the daemon stops");
+}
+
 pb::AttachmentStatus ExportedVolume::GetStatus() const {
   pb::AttachmentStatus status = attachment_.GetStatus();
   const std::string grant = client_.GetSignedGrant();
@@ -67,6 +71,7 @@ void ExportedVolume::HandleMirrorEvent(const MirrorEvent& event) {
 }
 
 void ExportedVolume::HandleRemoved() {
+  attachment_.RecordDiscardedWrites(sockets_.CountFinalWrites(), "the volume is detached");
   if (const absl::Status status = state_file_->RemoveFile(); !status.ok()) spdlog::error(status.ToString());
   context_.reports.RequestHeartbeat();
   std::exchange(handle_removed_, nullptr)();

@@ -15,6 +15,7 @@ class ExportedVolume final : private AttachmentHandler {
   // `handle_removed` runs after the state file has been deleted, and must destroy this object.
   ExportedVolume(UringEventLoop& loop, Network& network, const HostContext& context,
                  std::unique_ptr<MappedStateFile> state_file, Task handle_removed);
+  ~ExportedVolume() override;
 
   Attachment& attachment() { return attachment_; }
   VolumeClient& client() { return client_; }
@@ -29,6 +30,12 @@ class ExportedVolume final : private AttachmentHandler {
   void CloseGuestSockets() override { sockets_.Close(); }
   bool MayHaveGuest() override { return sockets_.HasGuest(); }
   bool HasFinalRequests() override { return sockets_.HasFinalRequests(); }
+  ConnectionState GetConnectionState(BlockDevice::ClientId client) const override {
+    return sockets_.GetConnectionState(client);
+  }
+  ClientOrigin GetClientOrigin(uint64_t guest_id) const override {
+    return sockets_.GetClientOrigin(guest_id);
+  }
   void RevokeProcess(uint64_t guest_id) override { sockets_.RevokeProcess(guest_id); }
   void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }

@@ -48,6 +48,8 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
       write_fence_(loop, attachment, clients_),
       nbd_server_(loop, attachment.assignment().layout().name(), write_fence_) {
   nbd_server_.SetLossHandler([this](uint64_t guest_id) { clients_.RecordLostConnection(guest_id); });
+  nbd_server_.SetDiscardHandler(
+      [this](const absl::Status& status) { attachment_.RecordDiscardedWrites(1, status.ToString()); });
 }
 
 absl::Status GuestSockets::Listen() {
@@ -140,6 +142,14 @@ void GuestSockets::CloseDroppedConnections() {
 bool GuestSockets::HasFinalRequests() {
   CloseDroppedConnections();
   return nbd_server_.HasFinalRequests();
+}
+
+ConnectionState GuestSockets::GetConnectionState(BlockDevice::ClientId client) const {
+  const nbd::Session* const session = nbd_server_.FindSession(client);
+  if (session != nullptr && session->IsClosed())
+    return session->HasFinalRequests() ? ConnectionState::kFinal : ConnectionState::kAbandoned;
+  const bool is_open = session != nullptr || (vhost_user_export_ && vhost_user_export_->IsConnected());
+  return is_open ? ConnectionState::kOpen : ConnectionState::kAbandoned;
 }
 
 bool GuestSockets::HasGuest() {

@@ -75,6 +75,8 @@ void WriteHostMetrics(const HostMetrics& metrics, MetricsWriter& writer) {
   add_counter("compared_bytes", "Bytes compared by hash.", counters.mirror.compared_bytes);
   add_counter("throttled_requests", "Requests delayed by a volume's limits.",
               counters.throttled_request_count);
+  add_counter("discarded_writes", "Unacknowledged writes before NBD_CMD_DISC that may not have run in full.",
+              counters.discarded_write_count);
   add_counter("dropped_events", "Events dropped because the report queue was full.",
               metrics.dropped_event_count);
 }

@@ -36,6 +36,17 @@ bool NbdServer::HasFinalRequests() const {
   return std::ranges::any_of(sessions_, &nbd::Session::HasFinalRequests);
 }
 
+size_t NbdServer::CountFinalWrites() const {
+  size_t write_count = 0;
+  for (const nbd::Session& session : sessions_) write_count += session.CountFinalWrites();
+  return write_count;
+}
+
+const nbd::Session* NbdServer::FindSession(BlockDevice::ClientId client) const {
+  const auto session = std::ranges::find(sessions_, client, [](const nbd::Session& other) { return &other; });
+  return session != sessions_.end() ? &*session : nullptr;
+}
+
 bool NbdServer::RequestMemory(const nbd::Session& session, uint64_t byte_count) {
   const uint64_t connection_byte_count = session.GetBufferedByteCount() + byte_count;
   if (connection_byte_count > kReservedConnectionBytes) {

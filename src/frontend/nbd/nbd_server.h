@@ -32,6 +32,10 @@ class NbdServer final : private nbd::Session::Owner {
 
   // `handler` runs when the server refuses or ends a connection by itself, so that its client may reconnect.
   void SetLossHandler(std::function<void(uint64_t process_id)> handler) { handle_loss_ = std::move(handler); }
+  // `handler` runs for each write before an NBD_CMD_DISC that fails after the close of its connection.
+  void SetDiscardHandler(std::function<void(const absl::Status&)> handler) {
+    handle_discard_ = std::move(handler);
+  }
 
   // Closes the connections that have hung up. Discards their unsubmitted writes, unless NBD_CMD_DISC follows.
   void CloseDroppedConnections();
@@ -48,6 +52,9 @@ class NbdServer final : private nbd::Session::Owner {
   // True if a connection is open, or has ended with NBD_CMD_DISC and still has requests at the device.
   bool HasActiveSession() const;
   bool HasFinalRequests() const;
+  size_t CountFinalWrites() const;
+  // Returns null if `client` is no session of this server.
+  const nbd::Session* FindSession(BlockDevice::ClientId client) const;
   // Includes closed connections that still have requests at the device.
   size_t GetConnectionCount() const { return sessions_.size(); }
 
@@ -55,6 +62,7 @@ class NbdServer final : private nbd::Session::Owner {
   bool RequestMemory(const nbd::Session& session, uint64_t byte_count) override;
   bool CanStartBlockStatus(const nbd::Session& session) const override;
   void HandleLoss(const nbd::Session& session) override { handle_loss_(session.process_id()); }
+  void HandleDiscardedWrite(const absl::Status& status) override { handle_discard_(status); }
   void HandleRelease() override;
   void HandleWait() override { has_waiting_session_ = true; }
 
@@ -69,6 +77,7 @@ class NbdServer final : private nbd::Session::Owner {
   std::list<const nbd::Session*> memory_queue_;  // They wait for shared memory, and hold none.
   Timer stall_timer_{loop_};
   std::function<void(uint64_t)> handle_loss_ = [](uint64_t) {};
+  std::function<void(const absl::Status&)> handle_discard_ = [](const absl::Status&) {};
   bool has_waiting_session_ = false;
   bool is_resume_posted_ = false;
   CallbackScope scope_;

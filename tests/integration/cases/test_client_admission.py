@@ -163,7 +163,7 @@ def test_status_shows_a_write_that_waits_on_the_standby(cluster, exit_stack):
     volume = cluster.get_volume("vol0")
     assert volume["wait_reason"].startswith("standby host1: ")
     assert volume["activity"]["oldest_wait_microseconds"] > 2e6
-    source.kill()
+    cluster.run("volume", "detach", "vol0", "--host", "host0")
     destination.wait_for_request(0)
     wait_until(lambda: "GUEST_IO_DELAYED" not in list_check_codes(cluster), "the check is cleared")
 

@@ -11,6 +11,7 @@ import pytest
 from case_helpers import MIB, check_promise, get_released_executable, known_bug, wait_for_promise
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
+from restore_helpers import retry_command
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
                               attach_with_standby, measure_wait, restart_node, stop_host_and_proxies)
 
@@ -23,6 +24,14 @@ def cluster(start_cluster):
 def check_new_data(client):
     actual = client.read_data()
     check_promise(actual == NEW_DATA, f"an acknowledged write was replaced with {actual.strip()}")
+
+
+def count_discarded_writes(cluster):
+    return cluster.sum_metrics("host")["sidewinder_host_discarded_writes_total"]
+
+
+def get_wait_reason(cluster):
+    return cluster.get_volume("vol0").get("wait_reason") or ""
 
 
 def write_and_disconnect(attachment):
@@ -91,8 +100,7 @@ def test_final_write_on_standby_spares_a_write_that_it_was_not_told_of(start_clu
         check_new_data(client)
 
 
-@known_bug("the order of two writes during a stall is unknown")
-def test_final_write_on_a_stalled_standby_follows_an_earlier_write(cluster):
+def test_final_write_of_unknown_order_on_a_stalled_standby_is_counted(cluster):
     owner, standby = attach_with_standby(cluster)
     with RawNbdClient(owner) as source:
         with RawNbdClient(standby) as client:
@@ -103,7 +111,8 @@ def test_final_write_on_a_stalled_standby_follows_an_earlier_write(cluster):
             client.send_request(client.DISCONNECT)
         cluster.run("cluster", "resume", "host1")
         wait_until(lambda: source.read_data(BLOCK_SIZE) == NEW_DATA, "the rest of the write has run")
-        check_promise(source.read_data() == NEW_DATA, "a part of the final write was dropped")
+        check_promise(source.read_data() == NEW_DATA or count_discarded_writes(cluster) == 1,
+                      "a part of the final write was dropped silently")
 
 
 def test_source_on_a_stalled_host_supersedes_the_destination(cluster):
@@ -231,8 +240,7 @@ def test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover(start
         check_promise(measure_wait(lambda: client.write_data(MIB, NEW_DATA)) < 6, "the write waits")
 
 
-@known_bug("a restarted peer does not know which ranges it has written, so the unacknowledged write yields")
-def test_final_write_on_a_former_owner_survives_a_restart_of_the_new_one(start_cluster):
+def test_final_write_on_a_former_owner_runs_or_is_counted_after_a_restart_of_the_new_one(start_cluster):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     owner, standby = attach_with_standby(cluster)
     cluster.run("cluster", "partition", "host0", "server0,server1")
@@ -242,20 +250,47 @@ def test_final_write_on_a_former_owner_survives_a_restart_of_the_new_one(start_c
     restart_node(cluster, "host1")
     cluster.run("cluster", "heal")
     with RawNbdClient(standby) as client:
-        wait_for_promise(lambda: client.read_data() == OLD_DATA, "the final write has run", 6)
+        wait_for_promise(lambda: client.read_data() == OLD_DATA or count_discarded_writes(cluster) == 1,
+                         "the final write has run or is counted", 6)
 
 
-@known_bug("a handover waits for an abandoned write while another connection has final writes")
-def test_abandoned_write_beside_a_final_write_blocks_no_handover(start_cluster):
+@pytest.mark.parametrize("case", ["abandoned write", "read", "throttled write", "before the standby"])
+def test_final_write_beside_other_requests_blocks_no_handover(start_cluster, case):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
-    owner, standby = attach_with_standby(cluster)
+    cluster.create_volume("vol0", "1G")
+    owner = attach_volume(cluster, "host0")
+    if case != "before the standby":
+        standby = attach_volume(cluster, "host1", "--standby")
+    if case == "throttled write":
+        cluster.run("volume", "limit", "vol0", "--bandwidth", "1M")
     cluster.run("cluster", "partition", "host0", "server0,server1")
-    with RawNbdClient(owner) as client:
-        client.send_request(client.WRITE, 2 * MIB, data=OLD_DATA)
-        write_and_disconnect(owner)
+    with RawNbdClient(owner) as other_client, RawNbdClient(owner) as client:
+        if case == "abandoned write":
+            other_client.send_request(client.WRITE, 2 * MIB, data=OLD_DATA)
+        if case in ("read", "throttled write"):
+            client.send_request(client.READ, 2 * MIB, 16 * MIB)
+        client.send_request(client.WRITE, 0, data=OLD_DATA)
+        client.send_request(client.DISCONNECT)
         time.sleep(0.5)
+    if case == "before the standby":
+        standby = attach_volume(cluster, "host1", "--standby")
     with RawNbdClient(standby, timeout=4) as client:
         check_promise(measure_wait(lambda: client.write_data(MIB, NEW_DATA)) < 4, "the write waits")
+        cluster.run("cluster", "heal")
+        if case == "before the standby":
+            wait_until(lambda: count_discarded_writes(cluster) == 1, "the final write is counted")
+        else:
+            wait_until(lambda: client.read_data() == OLD_DATA, "the final write has run")
+            assert count_discarded_writes(cluster) == 0
+
+
+def test_final_write_that_the_detach_of_a_standby_drops_is_counted(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    _, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host1", "server0,server1")
+    write_and_disconnect(standby)
+    cluster.run("volume", "detach", "vol0", "--host", "host1")
+    wait_until(lambda: count_discarded_writes(cluster) == 1, "the final write is counted")
 
 
 def test_final_write_that_a_handover_leaves_behind_runs_below_later_writes(start_cluster):
@@ -575,7 +610,6 @@ def test_write_of_cut_off_destination_spares_resumed_source(start_cluster, exit_
     check_new_data(source)
 
 
-@known_bug("the hosts see the same requests as in a migration that ends during the outage")
 def test_write_of_terminated_destination_spares_source_that_has_exited(cluster, exit_stack):
     source, destination = queue_write_on_destination(cluster, exit_stack, "stop", "host1")
     destination.process.terminate()
@@ -583,13 +617,19 @@ def test_write_of_terminated_destination_spares_source_that_has_exited(cluster, 
     source.write_data(0, NEW_DATA)
     source.kill()
     cluster.run("cluster", "start", "host1")
+    wait_until(lambda: destination.process.poll() is not None
+               or "Detach the host" in get_wait_reason(cluster), "the destination has sent its write", 60)
+    volume = cluster.get_volume("vol0")
+    guest = ScriptedGuest(exit_stack, volume, "nbd")
+    check_new_data(guest)
+    time.sleep(0.5)  # A shorter wait of the destination would look like a handover.
+    guest.write_data(MIB, NEW_DATA)
     destination.process.wait(timeout=60)
-    with RawNbdClient(cluster.get_volume("vol0")) as client:
-        check_new_data(client)
+    check_new_data(guest)
 
 
-@pytest.mark.parametrize("decision", ["exit", "detach"])
-def test_nbd_migration_that_ends_during_an_outage_continues_without_its_source(cluster, exit_stack, decision):
+@pytest.mark.parametrize("is_source_running", [False, True])
+def test_nbd_migration_after_an_outage_continues_at_the_detach(cluster, exit_stack, is_source_running):
     owner, standby = attach_with_standby(cluster)
     source = ScriptedGuest(exit_stack, owner, "nbd")
     destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
@@ -600,9 +640,126 @@ def test_nbd_migration_that_ends_during_an_outage_continues_without_its_source(c
     source.migrate_to(destination, cluster.directory)
     destination.submit_request(0, destination.WRITE, 0, data=NEW_DATA)
     time.sleep(0.5)
-    if decision == "exit":
+    if not is_source_running:
         source.kill()
-    else:
-        cluster.run("volume", "detach", "vol0", "--host", "host0")
+    cluster.run("volume", "detach", "vol0", "--host", "host0")
     destination.wait_for_request(0)
     check_new_data(destination)
+
+
+@pytest.mark.parametrize("fault", ["limit", "outage", "partition"])
+def test_terminated_destination_that_has_written_spares_resumed_source(start_cluster, exit_stack, fault):
+    write_count = 40  # QEMU sends 16 at a time.
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=fault == "partition")
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "nbd")
+    source.write_data(0, bytes(BLOCK_SIZE))
+    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    destination.write_data(0, OLD_DATA)
+    cluster.run("volume", "limit", "vol0", "--iops", 2)
+    if fault == "outage":
+        cluster.run("cluster", "kill", "host1")
+    if fault == "partition":
+        cluster.run("cluster", "partition", "host0", "host1")
+    for slot in range(write_count):
+        destination.submit_request(slot, destination.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
+    time.sleep(1.3)
+    destination.process.terminate()
+    last_offset = (write_count - 1) * BLOCK_SIZE
+    source.run_qmp("cont")
+    source.submit_request(0, source.WRITE, last_offset, data=NEW_DATA)
+    if fault == "outage":
+        cluster.run("cluster", "start", "host1")
+    source.wait_for_request(0)
+    source.kill()
+    cluster.run("volume", "limit", "vol0", "--iops", 0)
+    if fault == "partition":
+        time.sleep(2)
+        cluster.run("cluster", "heal")
+    wait_until(lambda: destination.process.poll() is not None
+               or cluster.get_volume("vol0")["standby_refused_process_ids"], "it cannot write", 60)
+    with RawNbdClient(owner) as client:
+        check_promise(client.read_data(last_offset) == NEW_DATA, "the destination has overwritten its source")
+
+
+@known_bug("only the source's host decides, from one report of the destination's first write")
+@pytest.mark.parametrize("fault", ["partition", "source restart", "destination restart", "lost report"])
+def test_terminated_destination_spares_a_source_whose_host_missed_its_first_write(start_cluster, exit_stack,
+                                                                                  fault):
+    write_count = 40
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "nbd")
+    source.write_data(0, bytes(BLOCK_SIZE))
+    if fault in ("partition", "lost report"):
+        cluster.run("cluster", "partition", "host0", "host1")
+    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    if fault == "destination restart":
+        restart_node(cluster, "host1")
+        time.sleep(4)  # The destination's next write is too late to be a repeated one.
+    destination.write_data(0, OLD_DATA)
+    if fault == "source restart":
+        restart_node(cluster, "host0")
+        time.sleep(4)  # The source's next write is too late to be a repeated one.
+    cluster.run("volume", "limit", "vol0", "--iops", 2)
+    for slot in range(write_count):
+        destination.submit_request(slot, destination.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
+    time.sleep(0.3)
+    destination.process.terminate()
+    if fault == "lost report":
+        destination.process.send_signal(signal.SIGSTOP)
+    last_offset = (write_count - 1) * BLOCK_SIZE
+    source.run_qmp("cont")
+    source.write_data(last_offset, NEW_DATA)
+    source.kill()
+    cluster.run("volume", "limit", "vol0", "--iops", 0)
+    if fault == "lost report":
+        restart_node(cluster, "host0")
+        destination.process.send_signal(signal.SIGCONT)
+    time.sleep(1)
+    cluster.run("cluster", "heal")
+    destination.process.wait(timeout=60)
+    with RawNbdClient(cluster.get_volume("vol0")) as client:
+        check_promise(client.read_data(last_offset) == NEW_DATA, "the destination has overwritten its source")
+
+
+def test_vm_migrates_back_and_forth_beside_its_stopped_sources(cluster, exit_stack):
+    attachments = attach_with_standby(cluster)
+    guest = ScriptedGuest(exit_stack, attachments[0], "nbd")
+    for index in range(1, 5):
+        guest.write_data(0, OLD_DATA)
+        source, guest = guest, ScriptedGuest(exit_stack, attachments[index % 2], "nbd", "-incoming", "defer")
+        source.migrate_to(guest, cluster.directory)
+        guest.write_data(0, OLD_DATA)
+        with RawNbdClient(attachments[1 - index % 2]) as client:
+            assert client.read_data() == OLD_DATA
+        cluster.run("volume", "handover", "vol0", "--host", f"host{1 - index % 2}")
+    guest.write_data(0, NEW_DATA)
+    guest.kill()
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+
+
+@pytest.mark.parametrize("fault", ["partition", "outage", "missed detach"])
+def test_waiting_destination_is_refused_after_both_hosts_are_detached(start_cluster, exit_stack, fault):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    trigger = ("partition", "host1", "host0,server0,server1") if fault == "partition" else ("kill", "host1")
+    source, destination = queue_write_on_destination(cluster, exit_stack, *trigger)
+    destination.process.send_signal(signal.SIGSTOP)  # It reconnects only to the next attachment.
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    source.kill()
+    if fault == "outage":
+        cluster.run("cluster", "start", "host1")
+    cluster.run("volume", "detach", "vol0", "--force")
+    cluster.run("cluster", "heal")
+    if fault == "missed detach":
+        cluster.run("cluster", "start", "host1")
+    retry_command(cluster, "volume", "attach", "vol0", "--host", "host1")
+    destination.process.send_signal(signal.SIGCONT)
+    with RawNbdClient(cluster.get_volume("vol0")) as client:
+        wait_until(lambda: cluster.get_volume("vol0")["refused_process_ids"]
+                   or client.read_data() != NEW_DATA, "the destination has reconnected")
+        check_new_data(client)

@@ -107,6 +107,28 @@ TEST_F(AttachmentTest, ThrottledWriteDoesNotUndoHandover) {
   EXPECT_EQ(attachment->router().ServePeerExchange({}).held_writes_size(), 0);
 }
 
+TEST_F(AttachmentTest, StandbyThatHasMissedADetachFailsItsWaitingWrite) {
+  pb::Assignment assignment;
+  assignment.set_sequence(1);
+  assignment.set_mode(pb::ATTACHMENT_MODE_STANDBY);
+  assignment.set_peer_host("host1");
+  assignment.mutable_layout()->set_revision(1);
+  assignment.mutable_layout()->set_size_bytes(kGiB);
+  ASSERT_TRUE(attachment->ApplyAssignment(assignment).ok());
+  absl::Status write_status;
+  attachment->device().AddClient(this, 7);
+  attachment->device().SelectClient(this);
+  attachment->device().WriteZeroes({0, kBlockSize},
+                                   [&](const absl::Status& status) { write_status = status; });
+  assignment.set_sequence(3);
+  assignment.set_return_sequence(3);
+  assignment.set_mode(pb::ATTACHMENT_MODE_GUEST);
+  assignment.clear_peer_host();
+  ASSERT_TRUE(attachment->ApplyAssignment(assignment).ok());
+  scheduler.RunFor(10ms);
+  EXPECT_TRUE(absl::IsFailedPrecondition(write_status));
+}
+
 TEST_F(AttachmentTest, RefusesDelayedRemoval) {
   ASSERT_TRUE(ApplyAssignment(5, pb::ATTACHMENT_MODE_GUEST).ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(attachment->StartRemoval(4)));

@@ -37,6 +37,9 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   void HandlePeerSize(uint64_t) override {}
   Duration GetServerSilence() const override { return 0s; }
   uint64_t GetLastWriteSequence() const override { return 0; }
+  void RecordDiscardedWrites(size_t write_count, std::string_view) override { discard_count += write_count; }
+  ConnectionState GetConnectionState(BlockDevice::ClientId) const override { return ConnectionState::kOpen; }
+  ClientOrigin GetClientOrigin(uint64_t) const override { return origin; }
   void RevokeProcess(uint64_t guest_id) override { revoked_ids.push_back(guest_id); }
   void SetUp() override {
     router.SetSize(kGiB);
@@ -93,6 +96,8 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   int exchange_count = 0;
   std::vector<absl::StatusCode> read_codes;
   std::vector<uint64_t> revoked_ids;
+  size_t discard_count = 0;
+  ClientOrigin origin = ClientOrigin::kTool;
 };
 
 TEST_F(MigrationRouterTest, ForwardsBoundedNumberOfReadsWithoutHandover) {
@@ -370,6 +375,7 @@ TEST_F(MigrationRouterTest, FinalWriteIsDiscardedIfItsPeerLeavesUninformed) {
   router.SetPeer("");
   HandOver(router);
   EXPECT_THAT(ListLocalRanges(), ElementsAre());
+  EXPECT_EQ(discard_count, 1);
 }
 
 TEST_F(MigrationRouterTest, FinalWriteIsDiscardedIfThePeersLogHasOverflowed) {
@@ -456,6 +462,108 @@ TEST_F(MigrationRouterTest, EveryWaitingClientIsSuperseded) {
   for (uint64_t process_id = 1; process_id <= clients.size(); ++process_id)
     EXPECT_GT(std::ranges::count(superseded_ids, process_id) + std::ranges::count(revoked_ids, process_id),
               0);
+}
+
+// The source is process 1 on `peer`, and the destination is process 2 on `router`.
+struct ResumedSourceTest : MigrationRouterTest {
+  void SetUp() override {
+    MigrationRouterTest::SetUp();
+    origin = ClientOrigin::kNewVm;
+    HandOver(peer);
+    peer.AddClient(nullptr, 1);
+    WriteOnPeer();
+    scheduler.RunFor(2s);
+    router.AddClient(nullptr, 2);
+  }
+  void WriteOnDestination() {
+    router.WriteZeroes({kMiB, 512}, [this](const absl::Status& status) { write_status = status; });
+    local_device.CompleteRequests();
+    scheduler.RunFor(10ms);
+  }
+  void Migrate() {
+    HandOver(router);
+    WriteOnDestination();
+  }
+
+  absl::Status write_status;
+};
+
+TEST_F(ResumedSourceTest, WriteOfTheSourceRevokesADestinationThatHasWritten) {
+  Migrate();
+  EXPECT_THAT(revoked_ids, ElementsAre());
+  WriteOnPeer();
+  EXPECT_THAT(revoked_ids, testing::Contains(2));
+  WriteOnDestination();
+  EXPECT_TRUE(absl::IsFailedPrecondition(write_status));
+  EXPECT_THAT(revoked_ids, testing::Each(2));
+}
+
+TEST_F(ResumedSourceTest, DestinationIsRevokedWhileItsFirstWriteWaitsForTheDisks) {
+  HandOver(router);
+  router.WriteZeroes({kMiB, 512}, [](auto) {});
+  scheduler.RunFor(10ms);
+  WriteOnPeer();
+  EXPECT_THAT(revoked_ids, testing::Contains(2));
+}
+
+TEST_F(ResumedSourceTest, RevocationIsRepeatedUntilThePeerHasAnswered) {
+  Migrate();
+  is_partitioned = true;
+  WriteOnPeer();
+  HandOver(peer);
+  owner.CompleteRequests();
+  WriteOnDestination();
+  scheduler.RunFor(5s);
+  EXPECT_TRUE(peer.IsReportingRevocation());
+  is_partitioned = false;
+  scheduler.RunFor(200ms);
+  EXPECT_FALSE(peer.IsReportingRevocation());
+  EXPECT_TRUE(absl::IsFailedPrecondition(write_status));
+}
+
+TEST_F(ResumedSourceTest, HandoverWithoutAWriteOfTheSourceRevokesNobody) {
+  Migrate();
+  HandOver(peer);
+  handover_request_count = 0;
+  WriteOnDestination();
+  scheduler.RunFor(200ms);
+  EXPECT_GT(handover_request_count, 0);
+  EXPECT_THAT(revoked_ids, ElementsAre());
+}
+
+TEST_F(ResumedSourceTest, VmThatIsBusyAtTheFirstReportRevokesNobody) {
+  HandOver(router);
+  WriteOnPeer();
+  WriteOnDestination();
+  HandOver(peer);
+  owner.CompleteRequests();
+  Migrate();
+  scheduler.RunFor(2s);
+  WriteOnPeer();
+  EXPECT_THAT(revoked_ids, ElementsAre());
+}
+
+TEST_F(ResumedSourceTest, ResentWriteRevokesNobody) {
+  Migrate();
+  peer.RemoveClient(nullptr);
+  origin = ClientOrigin::kReturningVm;
+  peer.AddClient(nullptr, 1);
+  scheduler.RunFor(5s);
+  WriteOnPeer();
+  EXPECT_THAT(revoked_ids, ElementsAre());
+}
+
+TEST_F(ResumedSourceTest, DestinationDoesNotRevokeASourceThatHasReconnected) {
+  WriteOnDestination();
+  HandOver(router);
+  local_device.CompleteRequests();
+  HandOver(peer);
+  peer.RemoveClient(nullptr);
+  origin = ClientOrigin::kReturningVm;
+  peer.AddClient(nullptr, 1);
+  WriteOnPeer();
+  Migrate();
+  EXPECT_THAT(revoked_ids, ElementsAre());
 }
 
 }  // namespace
