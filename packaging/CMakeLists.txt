@@ -20,8 +20,9 @@ set(run_directory_settings RuntimeDirectory=sidewinder RuntimeDirectoryPreserve=
 install_systemd_unit(server SupplementaryGroups=disk StateDirectory=sidewinder ${run_directory_settings})
 # systemd stops units in the reverse order, so guests shut down while they still have their disks.
 set(unit_settings "Before=libvirtd.service virtqemud.service libvirt-guests.service virt-guest-shutdown.target")
-# The vhost-user proxies must outlive the daemon.
-install_systemd_unit(host SupplementaryGroups=kvm ${run_directory_settings} OOMScoreAdjust=-900 KillMode=process)
+# The vhost-user proxies must outlive the daemon, and their guests wait for every millisecond of its restart.
+install_systemd_unit(host SupplementaryGroups=kvm ${run_directory_settings} OOMScoreAdjust=-900 KillMode=process
+  RestartSec=10ms)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
