@@ -104,7 +104,7 @@ void GuestHistory::RecordReportedSize(uint64_t size) {
 
 void GuestHistory::RecordQueueStart(uint64_t guest_id) {
   is_start_blocked_ = false;
-  if (!IsLatestGuest(guest_id) || !stored_.guest().is_before_start()) return;
+  if (!IsBeforeFirstStart(guest_id)) return;
   stored_.clear_has_unread_log();
   stored_.mutable_guest()->clear_is_before_start();
   stored_.mutable_guest()->clear_may_be_incoming();
@@ -194,7 +194,7 @@ void GuestHistory::RecordDisabledLog(uint64_t guest_id) {
 }
 
 bool GuestHistory::RequiresNewQueues(uint64_t guest_id) const {
-  if (!IsLatestGuest(guest_id) || !stored_.guest().is_before_start()) return false;
+  if (!IsBeforeFirstStart(guest_id)) return false;
   return stored_.has_unread_log() && (stored_.peer_host().empty() || !stored_.peer_report().has_guest());
 }
 

@@ -58,6 +58,9 @@ class GuestHistory final : public GuestTracker {
   void RecordProxyLogEnd(uint64_t connection_id) override;
   void RecordLogEnd(bool is_drained) override;
   void RecordDisabledLog(uint64_t guest_id) override;
+  bool IsBeforeFirstStart(uint64_t guest_id) const override {
+    return IsLatestGuest(guest_id) && stored_.guest().is_before_start();
+  }
   bool RequiresNewQueues(uint64_t guest_id) const override;
   void RecordLostLog() override;
   bool MayStart(uint64_t guest_id) const override;

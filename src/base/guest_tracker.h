@@ -33,6 +33,8 @@ class GuestTracker {
   virtual void RecordLogEnd(bool /*is_drained*/) {}
   // The process starts the device without a dirty log, or disables the log.
   virtual void RecordDisabledLog(uint64_t /*guest_id*/) {}
+  // True from RecordNewGuest until RecordQueueStart.
+  virtual bool IsBeforeFirstStart(uint64_t /*guest_id*/) const { return false; }
   // Precedes the first RecordQueueStart. True if the VM may lack the results of completed requests, unless it
   // has booted or reset the device. RecordLostLog must follow if a queue is not new.
   virtual bool RequiresNewQueues(uint64_t /*guest_id*/) const { return false; }

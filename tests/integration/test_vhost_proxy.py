@@ -13,7 +13,8 @@ from case_helpers import GIB, MIB, get_released_executable
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
-                              attach_with_standby, kill_proxies, list_proxy_ids, restart_node)
+                              attach_with_standby, kill_proxies, list_proxy_ids, restart_node,
+                              stop_host_and_proxies)
 
 SUITES = ["bookworm", "trixie", "trixie-backports"]  # QEMU 7.2, 10.0 and 11.1
 GET_FEATURES, SET_VRING_NUM, ADD_MEM_REG, PROXY_STATE = 1, 8, 37, 0x10001
@@ -46,18 +47,27 @@ def replace_host(cluster, name, executable):
     start_host(cluster, name, executable)
 
 
-def start_slow_migration(cluster, source, destination):
-    """Returns once QEMU has sent the buffer of slot 1, with OLD_DATA."""
-    source.write_data(MIB, OLD_DATA, slot=1)
+def start_slow_transfer(source, start_migration):
+    """Returns once QEMU has sent the rings and the buffer of slot 1."""
     source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
-    source.start_migration(destination, cluster.directory)
+    start_migration()
     wait_until(lambda: source.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > MIB,
                "the buffer has been sent")
 
 
-def complete_migration(source, destination):
+def start_slow_migration(cluster, source, destination):
+    source.write_data(MIB, OLD_DATA, slot=1)
+    start_slow_transfer(source, lambda: source.start_migration(destination, cluster.directory))
+
+
+def complete_transfer(source):
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
+    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
+
+
+def complete_migration(source, destination):
+    complete_transfer(source)
     source.wait_for_migration(destination)
 
 
@@ -187,30 +197,95 @@ def test_log_that_starts_during_an_outage_is_not_mistaken_for_the_previous_one(c
     owner, standby = attach_with_standby(cluster)
     source = start_qemu(exit_stack, owner)
     source.write_data(0, NEW_DATA)
-    source.run_qtest("memset", 32 * MIB, 32 * MIB, 1)
-    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": MIB})
-
-    def start_migration(start):
-        start()
-        wait_until(lambda: source.run_qmp("query-migrate").get("ram", {}).get("transferred", 0) > MIB,
-                   "the buffers have been sent")
-
-    start_migration(lambda: source.run_qmp("migrate", uri="exec:cat >/dev/null"))
+    start_slow_transfer(source, lambda: source.run_qmp("migrate", uri="exec:cat >/dev/null"))
     source.read_data()
     time.sleep(1.5)  # The standby has polled.
     destination = start_qemu(exit_stack, standby, "-incoming", "defer")
     cluster.run("cluster", "kill", "host0")
     source.run_qmp("migrate_cancel")
     wait_until(lambda: source.run_qmp("query-migrate")["status"] == "cancelled", "the migration ends")
-    start_migration(lambda: source.start_migration(destination, cluster.directory))
+    start_slow_transfer(source, lambda: source.start_migration(destination, cluster.directory))
     cluster.run("cluster", "start", "host0")
     assert source.read_data(slot=1) == NEW_DATA
     time.sleep(1.5)
     cluster.run("cluster", "kill", "host0")
     kill_proxies(cluster)
-    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
-    wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
+    complete_transfer(source)
     assert not destination.wait_for_resume(timeout=3), "the destination runs without the page"
+
+
+def check_guest_is_refused(cluster, guest, attachment):
+    """`guest` is on host1, and the volume holds NEW_DATA."""
+    log_path = cluster.directory / "host1/host.log"
+    wait_until(lambda: "does not start" in log_path.read_text(), "the VM blocks", timeout=20)
+    guest.kill()
+    with RawNbdClient(attachment) as client:
+        assert client.read_data() == NEW_DATA
+
+
+@pytest.mark.parametrize("kills_proxy", [False, True])
+@pytest.mark.parametrize("starts_in_outage", [False, True])
+def test_save_is_restored_on_another_host_only_if_its_log_was_read(cluster, exit_stack, attachment,
+                                                                   starts_in_outage, kills_proxy):
+    guest = start_qemu(exit_stack, attachment)
+    guest.write_data(0, NEW_DATA)
+    guest.write_data(MIB, OLD_DATA, slot=1)
+    if starts_in_outage:
+        cluster.run("cluster", "kill", "host0")
+    path = cluster.directory / "saved"
+    start_slow_transfer(guest, lambda: guest.run_qmp("migrate", uri=f"exec:cat >{path}"))
+    if starts_in_outage:
+        cluster.run("cluster", "start", "host0")
+    assert guest.read_data(slot=1) == NEW_DATA
+    guest.run_qtest("writeb", guest._USED_RING + 0xFFF, 1)  # In Linux, the available ring shares that page.
+    cluster.run("cluster", "kill", "host0")
+    if kills_proxy:
+        kill_proxies(cluster)
+    complete_transfer(guest)
+    guest.kill()
+    cluster.run("cluster", "start", "host0")
+    cluster.run("volume", "detach", "vol0")
+    attachment = attach_volume(cluster, "host1")
+    guest = start_qemu(exit_stack, attachment, "-incoming", f"exec:cat {path}")
+    if kills_proxy:
+        return check_guest_is_refused(cluster, guest, attachment)
+    wait_until(lambda: guest.run_qmp("query-status")["running"], "the VM runs")
+    assert guest.read_buffer(1) == NEW_DATA
+    guest.write_data(0, OLD_DATA)
+
+
+def test_lost_log_is_detected_without_contact_between_the_hosts(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    cluster.run("cluster", "partition", "host0", "host1")
+    owner, standby = attach_with_standby(cluster)
+    source = start_qemu(exit_stack, owner)
+    destination = start_qemu(exit_stack, standby, "-incoming", "defer")
+    source.write_data(0, NEW_DATA)
+    start_slow_migration(cluster, source, destination)
+    assert source.read_data(slot=1) == NEW_DATA
+    source.run_qtest("writeb", source._USED_RING + 0xFFF, 1)
+    stop_host_and_proxies(cluster, action="kill")
+    complete_transfer(source)
+    source.kill()
+    cluster.run("cluster", "start", "host0")
+    check_guest_is_refused(cluster, destination, owner)
+
+
+def test_guest_that_was_paused_at_its_reconnect_can_be_saved(cluster, exit_stack, attachment):
+    guest = start_qemu(exit_stack, attachment)
+    guest.write_data(0, NEW_DATA)
+    stop_host_and_proxies(cluster)
+    guest.run_qmp("stop")
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: list_proxy_ids(cluster), "QEMU reconnects")
+    path = cluster.directory / "saved"
+    guest.run_qmp("migrate", uri=f"exec:cat >{path}")
+    complete_transfer(guest)
+    guest.kill()
+    guest = start_qemu(exit_stack, attachment, "-incoming", f"exec:cat {path}")
+    wait_until(lambda: guest.run_qmp("query-status")["status"] == "paused", "the VM is restored")
+    guest.run_qmp("cont")
+    assert guest.read_data() == NEW_DATA
 
 
 @pytest.mark.parametrize("is_paused", [False, True])

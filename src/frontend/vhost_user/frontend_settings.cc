@@ -175,17 +175,21 @@ void FrontendSettings::AppendQueueMessages(std::vector<ReplayedMessage>& message
 }
 
 ProxyState FrontendSettings::GetState(uint64_t connection_id) const {
+  return {.connection_id = connection_id,
+          .is_first_connection = is_first_connection_,
+          .is_run_state_known = IsRunStateKnown(),
+          .has_complete_log = log_ && !is_log_inherited_};
+}
+
+bool FrontendSettings::IsRunStateKnown() const {
   // Only a running guest adds a request, and QEMU stops the queues when it next stops that guest.
-  const bool has_new_request = std::ranges::any_of(queues_, [this](const auto& entry) {
+  const auto has_new_request = [this](const auto& entry) {
     const Queue& queue = entry.second;
     return queue.kick_event.IsOpen() &&
            LoadRingIndex(queue.addresses.available_ring) != queue.initial_available_index;
-  });
-  return {.connection_id = connection_id,
-          .is_first_connection = is_first_connection_,
-          .is_run_state_known =
-              (is_first_connection_ && has_ever_started_) || has_ever_stopped_ || has_new_request,
-          .has_complete_log = log_ && !is_log_inherited_};
+  };
+  return (is_first_connection_ && has_ever_started_) || has_ever_stopped_ ||
+         std::ranges::any_of(queues_, has_new_request);
 }
 
 bool FrontendSettings::HasStartedQueue() const {
@@ -212,23 +216,43 @@ absl::StatusOr<uint16_t> FrontendSettings::LoadStopIndex(uint32_t queue_index) c
 }
 
 void FrontendSettings::MarkRingsDirty() const {
-  if (!log_ || !IsLogging()) return;
   for (const auto& [index, queue] : queues_) {
     if (!queue.kick_event.IsOpen()) continue;
     // The used ring has the larger elements, and as many bytes of flags and indexes as the available ring.
     const uint64_t length =
         3 * sizeof(uint16_t) + std::min(queue.size, Virtqueue::kMaxSize) * sizeof(vring_used_elem);
-    for (const uint64_t address : {queue.addresses.used_ring, queue.addresses.available_ring}) {
-      if (const Region* region = FindRegion(address))
-        MarkRangeDirty(
-            {region->addresses.guest_address + (address - region->addresses.frontend_address), length});
-    }
+    MarkRangeDirty(queue.addresses.used_ring, length);
+    MarkRangeDirty(queue.addresses.available_ring, length);
   }
 }
 
-void FrontendSettings::MarkRangeDirty(ByteRange guest_range) const {
+void FrontendSettings::UpdateOpenLogMarks(const Message& message) const {
+  if (message.type == MessageType::kSetFeatures) {
+    const bool enables_log = (message.PeekValue<uint64_t>().value_or(0) & kLogAllFeature) != 0;
+    if (enables_log == IsLogging() || (enables_log && !IsRunStateKnown())) return;
+    for (const auto& [index, queue] : queues_) StoreOpenLogMark(queue, enables_log);
+  } else if (message.type == MessageType::kGetQueueBase && log_ && !is_log_inherited_) {
+    const auto entry = queues_.find(message.PeekValue<QueueValue>().value_or(QueueValue{}).queue_index);
+    if (entry != queues_.end()) StoreOpenLogMark(entry->second, false);
+  }
+}
+
+void FrontendSettings::StoreOpenLogMark(const Queue& queue, bool is_set) const {
+  const uint64_t address = queue.addresses.used_ring + UsedRing::kOpenLogMarkOffset;
+  const Region* const region = FindRegion(address);
+  const uint8_t value = is_set ? UsedRing::kOpenLogMark : 0;
+  if (queue.kick_event.IsOpen() && region != nullptr &&
+      pwrite(region->file.get(), &value, 1, region->GetFileOffset(address)) == 1)
+    MarkRangeDirty(address, 1);
+}
+
+void FrontendSettings::MarkRangeDirty(uint64_t address, uint64_t length) const {
   constexpr uint64_t kGuestBytesPerLogByte = 8 * DirtyLog::kPageSize;
   constexpr uint8_t kAllPages = 0xff;  // Setting a whole byte needs no atomic update.
+  const Region* const region = FindRegion(address);
+  if (region == nullptr || !log_ || !IsLogging()) return;
+  const ByteRange guest_range{
+      region->addresses.guest_address + (address - region->addresses.frontend_address), length};
   const uint64_t end_index = std::min((guest_range.end() - 1) / kGuestBytesPerLogByte + 1, log_->value.size);
   for (uint64_t index = guest_range.offset / kGuestBytesPerLogByte; index < end_index; ++index) {
     if (pwrite(log_->file.get(), &kAllPages, 1, static_cast<off_t>(log_->value.offset + index)) != 1) return;
@@ -246,10 +270,9 @@ std::optional<uint16_t> FrontendSettings::LoadRingIndex(uint64_t ring_address) c
   static_assert(offsetof(vring_used, idx) == offsetof(vring_avail, idx));
   const Region* const region = FindRegion(ring_address);
   if (region == nullptr) return std::nullopt;
-  const uint64_t offset = region->addresses.file_offset +
-                          (ring_address - region->addresses.frontend_address) + offsetof(vring_used, idx);
   uint16_t index = 0;
-  if (pread(region->file.get(), &index, sizeof(index), static_cast<off_t>(offset)) != sizeof(index))
+  if (pread(region->file.get(), &index, sizeof(index),
+            region->GetFileOffset(ring_address + offsetof(vring_used, idx))) != sizeof(index))
     return std::nullopt;
   return index;
 }

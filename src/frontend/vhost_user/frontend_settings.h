@@ -37,6 +37,8 @@ class FrontendSettings {
   absl::StatusOr<uint16_t> LoadStopIndex(uint32_t queue_index) const;
   // Marks the rings of the started queues in the dirty log. A daemon can die between a store and its mark.
   void MarkRingsDirty() const;
+  // Does what a daemon would do for the front end's next `message`; see UsedRing::kOpenLogMark.
+  void UpdateOpenLogMarks(const Message& message) const;
 
  private:
   struct Queue {
@@ -49,6 +51,10 @@ class FrontendSettings {
     std::optional<uint16_t> initial_available_index;  // At its latest start.
   };
   struct Region {
+    off_t GetFileOffset(uint64_t frontend_address) const {
+      return static_cast<off_t>(addresses.file_offset + (frontend_address - addresses.frontend_address));
+    }
+
     MemoryRegion addresses;
     FileDescriptor file;
   };
@@ -64,10 +70,12 @@ class FrontendSettings {
   absl::Status SetLog(Message& message);
   void StopQueue(Queue& queue, uint32_t base_index);
   void AppendQueueMessages(std::vector<ReplayedMessage>& messages) const;
-  // `address` is a virtual address of the front end.
+  // In these methods, an address is a virtual address of the front end.
   const Region* FindRegion(uint64_t address) const;
+  bool IsRunStateKnown() const;
+  void StoreOpenLogMark(const Queue& queue, bool is_set) const;
   std::optional<uint16_t> LoadRingIndex(uint64_t ring_address) const;
-  void MarkRangeDirty(ByteRange guest_range) const;
+  void MarkRangeDirty(uint64_t address, uint64_t length) const;
 
   std::optional<uint64_t> features_;
   FileDescriptor backend_socket_;

@@ -65,6 +65,7 @@ class DirtyLog {
   // `observer` runs in each AddRange while the log is enabled.
   void SetObserver(std::function<void()> observer) { observer_ = std::move(observer); }
   void SetEnabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  bool IsEnabled() const { return is_enabled_; }
 
   // Must follow the write. Ignores the pages that the bitmap does not cover.
   void AddRange(ByteRange guest_range) const;

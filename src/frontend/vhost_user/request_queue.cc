@@ -47,6 +47,12 @@ void RequestQueue::RetryAfterFailure() {
   ProcessRequests();
 }
 
+void RequestQueue::UpdateOpenLogMark() {
+  // QEMU migrates a stopped VM without a drain, which would have to clear the mark.
+  const bool is_logging = guest_.dirty_log.IsEnabled();
+  if (!is_logging || !may_guest_have_migrated_) virtqueue_->SetOpenLogMark(is_logging);
+}
+
 void RequestQueue::AbandonRequests() {
   scope_.Reset();
   in_flight_count_ = 0;
@@ -74,6 +80,7 @@ bool RequestQueue::CanTakeRequest() const {
 void RequestQueue::ProcessRequests() {
   if (may_guest_have_migrated_ && virtqueue_->HasGuestAddedRequest()) {
     may_guest_have_migrated_ = false;
+    UpdateOpenLogMark();
     tracker_.RecordRunningGuest(guest_.id);
   }
   uint64_t batch_size = 0;
@@ -143,6 +150,7 @@ void RequestQueue::Notify() {
   if (!virtqueue_->UsesEventIndex()) ProcessRequests();  // A completion may have suppressed a kick.
   if (!drain_callback_ || in_flight_count_ > 0 || CanTakeRequest()) return;
   virtqueue_->RequeueUnfinishedRequests();
+  virtqueue_->SetOpenLogMark(false);
   std::exchange(drain_callback_, nullptr)(virtqueue_->GetNextAvailableIndex());
 }
 

@@ -31,6 +31,8 @@ class RequestQueue {
   void RecordReconnect() { may_guest_have_migrated_ = true; }
   bool MayGuestBeStopped() const { return may_guest_have_migrated_; }
   bool HasTakenRequest() const { return has_taken_request_; }
+  // Call it after the start, and when the dirty log is enabled or disabled.
+  void UpdateOpenLogMark();
   Virtqueue& virtqueue() { return *virtqueue_; }
 
   // Takes no more requests, and drops the results of those in flight. The next start runs them again.

@@ -193,6 +193,9 @@ absl::Status Session::SetFeatures(Message& message) {
   SW_ASSIGN_OR_RETURN(guest_.features, message.TakeValue<uint64_t>());
   const bool is_logging = (guest_.features & kLogAllFeature) != 0;
   guest_.dirty_log.SetEnabled(is_logging);
+  for (auto& [queue_index, queue] : queues_) {
+    if (queue.server) queue.server->UpdateOpenLogMark();
+  }
   if (!is_logging) {
     CloseLog(/*is_drained=*/false);
     tracker_.RecordDisabledLog(guest_.id);
@@ -326,31 +329,41 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
     inflight_log.emplace(inflight_mapping_, inflight_region_.queue_size, queue_index);
   const bool is_reconnect = !is_run_state_known_ && !queue.was_started &&
                             (is_reconnect_ || (inflight_log && inflight_log->IsInitialized()));
-  if (!has_started_queue_) requires_new_queues_ = tracker_.RequiresNewQueues(guest_.id);
-  if (requires_new_queues_ && queue.base_index != 0) {
-    tracker_.RecordLostLog();
-    return absl::DataLossError(
-        "the VM was saved or migrated while its daemon was down, and may lack guest memory. Kill it and boot "
-        "it");
-  }
+  SW_ASSIGN_OR_RETURN(auto virtqueue,
+                      Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
+  SW_RETURN_IF_ERROR(CheckGuestMemory(queue, *virtqueue));
   // A restored guest may know an older size than its QEMU.
   if (!has_started_queue_ && queue.base_index != 0 && !tracker_.HasPeer()) reported_capacity_ = 0;
   tracker_.RecordQueueStart(guest_.id);
   queue.was_started = has_started_queue_ = true;
-  SW_ASSIGN_OR_RETURN(auto virtqueue,
-                      Virtqueue::Create(guest_, queue.size, queue.addresses, std::move(inflight_log)));
   queue.server.emplace(loop_, device_, tracker_, guest_, std::move(virtqueue), std::move(kick_event),
                        queue.call_event, fmt::format("{} queue_index={}", name_, queue_index));
   is_reconnect ? queue.server->RecordReconnect() : tracker_.RecordRunningGuest(guest_.id);
+  queue.server->UpdateOpenLogMark();
   queue.server->SetEnabled(queue.is_enabled || (guest_.features & kProtocolFeaturesFeature) == 0);
   if (queue_index == 0) ReportSizeChange();
   return absl::OkStatus();
 }
 
+absl::Status Session::CheckGuestMemory(const Queue& queue, const Virtqueue& virtqueue) {
+  if (!has_started_queue_) {
+    is_first_start_ = tracker_.IsBeforeFirstStart(guest_.id);
+    requires_new_queues_ = tracker_.RequiresNewQueues(guest_.id);
+  }
+  // With a log, the mark may be from this process's own migration.
+  const bool has_missed_drain =
+      is_first_start_ && virtqueue.HasOpenLogMark() && !guest_.dirty_log.IsEnabled();
+  if (!has_missed_drain && (!requires_new_queues_ || queue.base_index == 0)) return absl::OkStatus();
+  tracker_.RecordLostLog();
+  return absl::DataLossError(
+      "the VM was saved or migrated while its daemon and proxy were down, and may lack guest memory. Kill it "
+      "and boot it");
+}
+
 absl::Status Session::StopQueue(uint32_t queue_index) {
   Queue& queue = queues_.at(queue_index);
   draining_queue_index_.reset();
-  requires_new_queues_ = false;
+  is_first_start_ = requires_new_queues_ = false;
   if (!queue.server)
     return SendReply(MessageType::kGetQueueBase, EncodeValue(QueueValue{queue_index, queue.base_index}));
   draining_queue_index_ = queue_index;

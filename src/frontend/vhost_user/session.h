@@ -68,6 +68,8 @@ class Session {
   absl::Status SendConfig(Message& message);
   absl::Status SetInflightRegion(Message& message);
   absl::Status StartQueue(uint32_t queue_index, FileDescriptor kick_event);
+  // Fails if the VM has arrived without the results of completed requests.
+  absl::Status CheckGuestMemory(const Queue& queue, const Virtqueue& virtqueue);
   absl::Status StopQueue(uint32_t queue_index);
   absl::StatusOr<Queue*> GetQueue(uint32_t queue_index);
   absl::Status SendReply(MessageType type, const std::string& payload, std::span<const int> descriptors = {});
@@ -98,7 +100,9 @@ class Session {
   bool is_proxy_idle_ = false;
   bool is_proxy_lost_ = false;
   bool has_started_queue_ = false;
-  bool requires_new_queues_ = false;  // Until the first stop.
+  // Both last until the first stop.
+  bool is_first_start_ = false;  // Of the process.
+  bool requires_new_queues_ = false;
   bool has_log_ = false;
   bool is_log_open_ = false;  // Between GuestTracker::RecordLogStart and RecordLogEnd.
   bool is_log_refilled_ = false;

@@ -7,6 +7,8 @@ namespace {
 constexpr uint32_t kRecordTag = 0xac000000;
 constexpr uint32_t kHeadIndexBitCount = 10;
 
+constexpr uint16_t kOpenLogFlag = UsedRing::kOpenLogMark << 8 * UsedRing::kOpenLogMarkOffset;
+
 uint32_t EncodeRecord(uint16_t ring_index, uint16_t head_index) {
   return kRecordTag | uint32_t{ring_index} << kHeadIndexBitCount | head_index;
 }
@@ -14,7 +16,18 @@ uint32_t EncodeRecord(uint16_t ring_index, uint16_t head_index) {
 }  // namespace
 
 UsedRing::UsedRing(vring_used& ring, uint16_t size)
-    : ring_(ring), size_(size), index_(std::atomic_ref(ring.idx)), end_index_(index_), ring_indexes_(size) {}
+    : ring_(ring),
+      size_(size),
+      idle_flags_(std::atomic_ref(ring.flags) & kOpenLogFlag),
+      index_(std::atomic_ref(ring.idx)),
+      end_index_(index_),
+      ring_indexes_(size) {}
+
+void UsedRing::SetOpenLogMark(bool is_set) {
+  if (HasOpenLogMark() == is_set) return;
+  idle_flags_ = is_set ? kOpenLogFlag : 0;
+  Store(ring_.flags, idle_flags_);
+}
 
 void UsedRing::RecordRequest(uint16_t ring_index, uint16_t head_index) {
   ring_indexes_[head_index] = ring_index;
@@ -27,7 +40,7 @@ std::optional<uint16_t> UsedRing::LoadRecordedHead(uint16_t ring_index) const {
 }
 
 std::vector<uint16_t> UsedRing::Recover(uint16_t available_index) {
-  if (std::atomic_ref(ring_.flags) == VRING_USED_F_NO_NOTIFY) UndoPartialCompletion();
+  if (std::atomic_ref(ring_.flags) == (idle_flags_ | VRING_USED_F_NO_NOTIFY)) UndoPartialCompletion();
   std::vector<uint16_t> head_indexes;
   for (uint16_t ring_index = index_; ring_index != available_index; ++ring_index) {
     const std::optional<uint16_t> head_index = LoadRecordedHead(ring_index);
@@ -47,13 +60,13 @@ void UsedRing::SetRequestsInFlight(std::span<const uint16_t> head_indexes) {
 void UsedRing::CompleteRequest(uint16_t head_index, uint32_t written_size) {
   vring_used_elem& element = GetElement(index_);
   Store<uint32_t>(element.id, head_index);
-  Store<uint16_t>(ring_.flags, VRING_USED_F_NO_NOTIFY);
+  Store<uint16_t>(ring_.flags, idle_flags_ | VRING_USED_F_NO_NOTIFY);
   if (const auto first_head_index = LoadRecordedHead(index_))
     RecordRequest(ring_indexes_[head_index], *first_head_index);
   Store(element.len, written_size);
   ++index_;
-  // One store clears the flags and advances the index.
-  Store(*reinterpret_cast<uint32_t*>(&ring_), uint32_t{index_} << 16);
+  // One store clears the flag and advances the index.
+  Store(*reinterpret_cast<uint32_t*>(&ring_), uint32_t{index_} << 16 | idle_flags_);
 }
 
 void UsedRing::UndoPartialCompletion() {
@@ -63,7 +76,7 @@ void UsedRing::UndoPartialCompletion() {
     if (LoadRecordedHead(index_ + offset) == head_index) RecordRequest(index_ + offset, *first_head_index);
   }
   RecordRequest(index_, head_index);
-  Store<uint16_t>(ring_.flags, 0, std::memory_order_seq_cst);
+  Store(ring_.flags, idle_flags_, std::memory_order_seq_cst);
 }
 
 void UsedRing::PublishIndex() { Store(ring_.idx, index_, std::memory_order_seq_cst); }

@@ -18,6 +18,12 @@ namespace sidewinder::vhost_user {
 // The process may be killed between any two stores. A guest that changes the ring affects only itself.
 class UsedRing {
  public:
+  // The high byte of the ring's flags, which drivers ignore, holds this from before a migration sends its
+  // first page until the queue's drain. So a VM that arrives with it has missed that drain, and its dirty
+  // log.
+  static constexpr uint8_t kOpenLogMark = 0x80;
+  static constexpr size_t kOpenLogMarkOffset = 1;
+
   // Receives the offset in the ring and the length of each store, after the store.
   using StoreObserver = std::function<void(ByteRange)>;
 
@@ -27,6 +33,8 @@ class UsedRing {
   // `observer` may be empty.
   void SetStoreObserver(StoreObserver observer) { observer_ = std::move(observer); }
   uint16_t index() const { return index_; }
+  bool HasOpenLogMark() const { return idle_flags_ != 0; }
+  void SetOpenLogMark(bool is_set);
 
   // Returns the head indexes that an earlier UsedRing left in flight, in no particular order.
   std::vector<uint16_t> Recover(uint16_t available_index);
@@ -51,6 +59,7 @@ class UsedRing {
 
   vring_used& ring_;
   const uint16_t size_;
+  uint16_t idle_flags_;  // Outside CompleteRequest.
   uint16_t index_;
   uint16_t end_index_;                  // The elements from `index_` up to this one are records.
   std::vector<uint16_t> ring_indexes_;  // Of the record of each head index.

@@ -40,6 +40,10 @@ class Virtqueue {
   // Takes the dirty logging of the used ring from `addresses`.
   void UpdateLogging(const QueueAddresses& addresses);
 
+  // See UsedRing::kOpenLogMark.
+  bool HasOpenLogMark() const { return used_ring_.HasOpenLogMark(); }
+  void SetOpenLogMark(bool is_set) { used_ring_.SetOpenLogMark(is_set); }
+
   // True while requests that an earlier connection left in flight have not been taken again.
   bool HasReplays() const { return !replay_head_indexes_.empty(); }
   uint16_t GetNextAvailableIndex() const { return next_available_index_; }
