@@ -9,3 +9,5 @@
 **Not fixed.** The daemon cannot make QEMU connect, and libvirt 9.0 cannot reconnect to NBD either. A fix needs the next daemon to take over the connection of a running device. The note above the printed XML and the manual now name the fault. A save and a restore of the VM start a QEMU that reconnects.
 
 **Test.** `test_hot_plugged_disk_reconnects` in tests/integration/test_guest_config.py: it passes with a save and a restore, and is an expected failure without them.
+
+Since 3.0, [a proxy](vhost-user-proxy.md) keeps the connection open, and replaces the socket keeper.

@@ -14,3 +14,5 @@ The cost: until a VM boots or the volume is detached, an older, intact save is r
 **Test.** `test_restored_guest_writes_only_if_its_save_has_every_completed_read` in `tests/integration/cases/test_migration_restarts.py`.
 
 An independent model tester of the fixes passed the check with an unused first queue, and with an unused standby. It now covers every queue, and only a peer with a vhost-user guest exempts a VM.
+
+Since 3.0, [a proxy](vhost-user-proxy.md) keeps the connection open, and replaces the socket keeper.

@@ -9,3 +9,5 @@
 **Fix.** None. The crash needs no back end, so no reply can prevent it. Only a process that keeps every connection open through a restart, and passes it to the next daemon, would avoid it; that was not built. The manual now names the crash.
 
 **Test.** `tests/integration/cases/test_migration_restarts.py`: `test_qemu_11_survives_a_save_while_the_daemon_is_down`, an expected failure.
+
+Since 3.0, [a proxy](vhost-user-proxy.md) keeps the connection open, and replaces the socket keeper.

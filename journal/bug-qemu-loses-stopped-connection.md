@@ -19,3 +19,5 @@ Still open: a keeper that dies with the daemon, as in a container (`test_disk_wo
 A keeper knew only what its session had read. So a restart hung a disk that QEMU was about to stop: the second disk of a VM whose first one was draining, or any disk of a stalled daemon. Independent model testers of the clients found both. Such a keeper now waits 10 ms for a stop message, and up to 500 ms while another keeper of that QEMU holds a lock that marks a stop. It does not know the ring index, so it gives an empty reply, after which QEMU uses the used index (`test_two_disks_work_after_daemon_restarts_while_a_pause_drains`, `test_disk_works_after_a_pause_while_the_daemon_is_stalled`).
 
 Also open: a daemon that dies while QEMU 7.2 initializes a reconnect (`test_disk_works_after_daemon_dies_during_a_reconnect`, an expected failure). QEMU then skips the same cleanup. No keeper exists yet, and none can for a connection that the daemon has not accepted. This may explain one hang in about 115 rounds of a tester's script, whose second restart coincides with QEMU's second retry; that run was not reproduced.
+
+Since 3.0, [a proxy](vhost-user-proxy.md) keeps the connection open, and replaces the socket keeper.

@@ -13,3 +13,5 @@
 **Still open.** The migration does not continue (`test_destination_runs_after_it_is_attached_again_during_a_migration`, an expected failure). An attempt without the block
 gave the symptom above with a busy disk too. The process would also have to be admitted again, but that detach is how an operator excludes the destination of a failed
 migration. One that arrived paused has sent the same messages as one that still receives memory, and would then write over the data of the resumed source.
+
+Since 3.0, [a proxy](vhost-user-proxy.md) keeps the connection open, and replaces the socket keeper.

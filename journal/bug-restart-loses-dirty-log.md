@@ -39,3 +39,5 @@ Tests: `test_destination_stays_blocked_after_its_daemon_restarts_and_the_source_
 **Open,** found by an independent model tester of the fixes; no fix was tried. A source that was disconnected for its whole migration reconnects with a log, and its replayed request opens it.
 QEMU never reads that log, so a paused destination with intact memory blocks until the source QEMU is killed. The daemon sees the same as for an idle guest whose migration still runs
 (`test_paused_destination_resumes_after_its_source_replays`, an expected failure).
+
+Since 3.0, [a proxy](vhost-user-proxy.md) keeps the connection open, and replaces the socket keeper.

@@ -119,8 +119,7 @@ GuestConfiguration ConfigureGuest(const pb::admin::Volume& volume, const pb::adm
     guest.libvirt_requirements = "9.2 or later";
   } else {
     guest.libvirt_xml = FormatVhostUserXml(endpoint.vhost_user_socket_path());
-    guest.libvirt_requirements =
-        "<memoryBacking> needs <access mode='shared'/>; a disk that libvirt 9.0 hot-plugs never reconnects";
+    guest.libvirt_requirements = "<memoryBacking> needs <access mode='shared'/>";
     if (hypervisor.prefers_nbd) guest.libvirt_requirements += "; NBD needs --libvirt-version 9.2";
   }
   return guest;

@@ -84,6 +84,8 @@ def test_fifteen_volumes_keep_their_connections_through_restarts(cluster, start_
     for action in ("kill", "stop", "kill"):
         cluster.run("cluster", action, "host0")
         cluster.run("cluster", "start", "host0")
+        load.drain_requests()  # Every volume serves again, so no request waits through two restarts.
+        load.set_rate(1000)
         load.wait_for_writes(300)
     assert len(proxy_ids) == 15 and set(list_proxy_ids(cluster)) == proxy_ids
     load.read_back()

@@ -1,0 +1,81 @@
+# A proxy keeps each vhost-user connection open
+
+## The problem
+
+A restart of the host daemon closed QEMU's connection. QEMU then does three harmful things, by its source (`vhost_user_blk_connect`, `vhost_dev_stop`) and by our tests:
+
+- It discards the dirty log of a running migration, so completed reads are undone on the destination.
+- It starts the rings again at the reconnect, even for a stopped VM. The daemon then ran requests of a VM whose other copy had moved on.
+- It handles the disconnected state badly. QEMU 7.2 never reconnects if the device was stopped, 11.1 crashes in a save, and a disk that libvirt 9.0 hot-plugged has no reconnect option.
+
+Release 2.0.1 had a rule for each symptom, a `socket-keeper` process that answered a few messages, and eight rows of known issues. The rules could not be completed, because a reconnect hides whether the VM runs.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More rules in the keeper | Two attempts had failed; see [the lost log](bug-restart-loses-dirty-log.md). |
+| Pass the socket to the next daemon, as systemd's descriptor store would | Not built. Nobody answers QEMU meanwhile, so a pause or a migration blocks its main loop, and a detach has no successor. A crash also loses a half-handled message. |
+| One proxy for all connections of a host | Not built. It saves 2.3 MiB per disk, but one failure or one blocking descriptor would affect every guest, and it could never be upgraded. |
+| **One proxy per connection** | Chosen. A Python prototype made eight expected failures pass. |
+
+## Design
+
+The daemon admits a client as before, and then starts the proxy with a socket pair. So a refused client costs no process. The proxy forwards control messages, and stores the latest settings
+and descriptors (`FrontendSettings`). Requests never pass through it. It passes QEMU's own socket to each later daemon, which identifies and admits QEMU as if it had reconnected.
+
+- **It maps nothing.** It needs two ring indexes and a few bytes of the log, and uses `pread` and `pwrite`. A truncated file raises no `SIGBUS`, and guest memory costs it no page tables.
+- **It answers only after the daemon's socket has closed.** Until then the daemon may touch the rings. A stalled daemon therefore stalls QEMU's control messages, as before.
+- **A stop without a daemon reports the used index,** and unfinished requests run at the next start. The proxy marks the rings dirty when a daemon goes, since it can die between a store and its mark.
+- **A connection that began as a reconnect is not trusted** until the guest adds a request or QEMU stops the device. That holds for every VM after the upgrade.
+- **The open log belongs to a connection id.** The first plan was to clear `is_log_inherited` at every replay. That would let a later connection vouch for an earlier one's lost log.
+- **The end of a log goes to a file.** The first plan reported it in the replay. But libvirt destroys the source as soon as a paused VM has arrived, the proxy exits with it, and the destination
+  would wait forever. The file is also written when a log is enabled, or the next log would continue under the previous one's number (`test_log_that_starts_during_an_outage_is_not_mistaken_for_the_previous_one`).
+- **A first start waits for a daemon only beside a peer.** The prototype's design made every first start wait. QEMU holds its global lock meanwhile, so a detach of a disk that the guest had not started would freeze the whole VM.
+- **The daemon takes over from a dead proxy.** It has the socket and the settings anyway. The proxy brackets each message with `kProxyBusy` and `kProxyIdle`, so the daemon knows whether one was lost. If so, it closes the connection.
+- **No cached size is refreshed.** Each new session tells QEMU that the configuration has changed, as it did after a reconnect, and QEMU then reads it from that daemon.
+- **A downgrade** shows as a public socket that accepts connections without a private one, three times in 0.3 s. The proxy then closes QEMU's connection, but only while the device is started, for QEMU 7.2's sake.
+
+Deleted: the keeper, its block files and stop locks, the three start permissions, the polling of the log's bits, and `is_log_reset`.
+
+## If the proxy dies together with the daemon
+
+That happens with a container, and at the upgrade. The rules of 2.0.1 apply, with three changes that make them fail safely. The first two were unacceptable while every restart was a reconnect.
+
+| Case | Before | Now | Cost |
+| --- | --- | --- | --- |
+| A stopped source's host never heard of the destination's write, and is detached and attached again | It repeated an old write | A standby's guest that was not seen running is outdated at a detach | A running guest's outstanding requests wait until it adds one |
+| The source is reset after a migration that lost its log | The destination ran for 1 s, and sometimes got its disk | A reset never counts as a drain, and neither do cleared bits | The destination blocks if the guest was reset, or paused before the reconnect, during such a migration |
+| The hosts have no contact, or a saved VM is restored after a detach | It got its disk with undone reads in its memory | A mark in its memory shows the loss | The migration of an idle disk fails too, and the VM runs for about 1 s without that disk before it blocks |
+
+**A wrong guess.** `ResetProbe` was deleted too, so that only a new request proved that the migration had outlasted the reconnect. Two existing tests then failed: their guests' only request was already in the ring.
+The probe came back. The cause of "sometimes got its disk" was not traced. The likely one is that a reset makes QEMU read the log before it stops the device, and the polling took that for a drain.
+
+**The mark.** Earlier entries called the third case undecidable, as the destination's host sees the same messages with and without a lost log. But it also sees guest memory. QEMU waits for the reply to the message
+that enables the log before it sends any page. The daemon or the proxy then sets a bit in the high byte of each used ring's flags, and clears it, as a logged write, when it stops the queue. A VM that arrives with the bit has missed that stop.
+The virtio specification allows only the values 0 and 1 there. Drivers test only the lowest bit, and no other field of the ring is unused while every element is a record.
+Three new tests failed without the mark (`test_save_is_restored_on_another_host_only_if_its_log_was_read`, `test_lost_log_is_detected_without_contact_between_the_hosts`).
+A VM that was stopped at its reconnect gets no mark, since QEMU would save it without a stop (`test_guest_that_was_paused_at_its_reconnect_can_be_saved`).
+
+**What no host can tell apart,** by the code. The mark comes late if the guest is resumed during its migration, or first shows after a reconnect that it runs. Take two histories, in which both processes die before QEMU has sent the marked page,
+and the migration ends without them. In one, the daemon has completed a read meanwhile; in the other, it has not. The destination receives the same bytes in both. Only the source's state file differs, so
+a destination that has contact with that host blocks, and so does a restore on that attachment. Any other host runs the VM.
+
+A destination whose own daemon and proxy die while it is blocked also runs, because QEMU ignores a failed start. It never gets its disk, and blocks again at the reconnect.
+
+## Measurements
+
+Fifteen QEMU 7.2 guests with one volume each, on three cores that they shared with the cluster and with compilers. A script signalled the daemon, started the next one 10 ms after its exit, and timed
+from the signal until a write of every guest had completed. Each release had three runs, alternately, of three restarts per signal.
+
+| | SIGKILL | SIGTERM |
+| --- | --- | --- |
+| 2.0.1 | 1.18–1.26 s | 1.12–1.24 s |
+| Proxy, with systemd's former `RestartSec` of 100 ms (two runs) | 0.42–0.51 s | 0.44–0.55 s |
+| Proxy | 0.27–0.33 s | 0.29–0.39 s |
+
+**The target of 0.3 s is missed narrowly** on these cores; the median is 0.31 s. The proxy's share is its retry interval of 10 ms. The old daemon takes 60–160 ms to exit, and the new one about 200 ms to start and to open 30 TLS connections.
+Of the exit, 50–130 ms is the kernel's teardown of the [AIO context that signals interrupts](bug-blocking-eventfd-stalls-host.md): a process that has only such a context took that long to die, and 1 ms without one.
+Much touched guest memory [adds to the exit](bug-touched-memory-delays-restart.md).
+
+A proxy has one thread, 13 descriptors for one queue, 2.2 MiB of private memory and 128 KiB of page tables. While it has a daemon it never wakes between control messages. Without one it retries every 10 ms for 2 s, and then every 100 ms.
