@@ -1,4 +1,4 @@
-# A damaged sector stayed unreadable although a restarted peer had it (open)
+# A damaged sector stayed unreadable although a restarted peer had it
 
 **Found by** an independent model tester of the core.
 
@@ -7,12 +7,22 @@ The intact sector stays on the stale replica, for a salvage.
 
 **Cause.** The attach ejects the restarted replica, which may be an old copy. After a mount, its intent has units of 64 KiB, so the resync cannot prove that it holds no unacknowledged write of that sector.
 
-**No fix was built.** The small ones turn the error into wrong data:
+The same happened beside a write to a degraded volume if the source's intent was coarse: after its own restart, or with over 4 million ranges to list.
+
+**Options.** The first two turn the error into wrong data.
 
 | Option | Verdict |
 | --- | --- |
 | Keep the restarted replica if its sequence is as high as its peer's | An old copy can lack a write that a later one overtook. A reconciliation could then choose the old data. |
 | Use only the source's exact intent and the target's replayed writes | That list omits checkpointed writes. An earlier owner's unacknowledged write could reappear after reads had returned the source's version. |
-| Compare the target's sector with the checksum that the source has stored | The next fix to try. It needs a new request, a new operation of the store, and a proof that the checksum is not the outdated part. |
+| Compare the target's sector with the source's stored checksum, and require that the source's exact intent shows no write | Fixes the first case only, since the second has no exact intent. |
+| **Compare with the stored checksum alone** | Chosen. It needs no intent, so it covers every way in which one becomes coarse. |
 
-**Test.** `test_damaged_sector_near_a_write_is_repaired_from_a_restarted_peer` in `tests/integration/cases/test_attach_after_power_loss.py`, expected to fail. `DamageBesideRestartedPeerTest.SectorFarFromAWriteIsRepaired` is its control.
+**Why the checksum is enough.** It was [rejected once](bug-resync-overwrites-intact-sector.md), because a lost write of a checksum page would make outdated data look current. Since then, pages are read back and
+[have versions](bug-reverted-checksum-page.md), so the checksums of an outdated page are unknown, and prove nothing. A known checksum is what every ordinary read trusts: had the source's own sector matched it, the guest would have got that data.
+An outdated sector matches by chance once in 2^31. A sector that the running host knows to be superseded is not compared at all.
+
+**Mechanism.** The estimate was a new request and a new operation of the store. Neither was needed: the reader puts the checksum into the poison that replaces the sector, and the `Damaged` reply lists it.
+
+**Test.** `DamageBesideRestartedPeerTest.SectorNearAWriteIsRepaired`, `DamageTest.SectorInACoarseIntentIsKeptIfItHasTheSourcesChecksum`, and `test_damaged_sector_near_a_write_is_repaired_after_a_power_loss`.
+No test lists 4 million ranges; the source's restart stands in for that. `DamageTest.SectorThatMayBeCurrentIsNeitherServedNorOverwritten` used a current sector, which is now repaired, so its target now misses a write to the sector.

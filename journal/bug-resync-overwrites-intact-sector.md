@@ -11,7 +11,7 @@ read the sector. After a host restart, a write anywhere in the same 64 KiB suffi
 provably lacks, or where it has no data, becomes unreadable. Any other stays untouched and keeps the target stale, so the controller replaces that
 replica and keeps it for a salvage. To keep the proof across a host restart, servers also hold the write intent in memory in 4 KiB units.
 
-Comparing the target's sector with the source's stored checksum was rejected: a lost checksum write would make outdated data look current.
+Comparing the target's sector with the source's stored checksum was rejected: a lost checksum write would make outdated data look current. Page versions [made it safe later](bug-damage-beside-restarted-peer.md).
 
 **Cost.** Without a proof and without a third server, the volume stays degraded until the guest overwrites the sector. Each write updates one more
 map on the server.

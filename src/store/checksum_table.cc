@@ -196,11 +196,11 @@ void ChecksumTable::RepairStoredPage(const Page& page, const Buffer& bytes) {
 }
 
 void ChecksumTable::ForEachMismatch(ByteRange range, std::span<uint8_t> data,
-                                    absl::FunctionRef<void(std::span<uint8_t>, bool)> visit) const {
+                                    absl::FunctionRef<void(std::span<uint8_t>, SectorChecksum)> visit) const {
   ForEachPagePart(range, [&](uint64_t page_index, size_t first, size_t count) {
     const auto checksums = std::span(pages_.at(page_index)->GetChecksums()).subspan(first, count);
     const auto visit_sector = [&](std::span<uint8_t> sector) {
-      visit(sector, checksums[(sector.data() - data.data()) / kSectorSize] != kUnknownChecksum);
+      visit(sector, checksums[(sector.data() - data.data()) / kSectorSize]);
     };
     ForEachMismatchedSector(data, checksums, visit_sector, kVersionBit);
     data = data.subspan(count * kSectorSize);

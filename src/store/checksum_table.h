@@ -54,9 +54,9 @@ class ChecksumTable {
   // Requires that the page is pinned. A reload also logs the cached checksums that the stored page lacks.
   void LoadPage(uint64_t page_index, bool is_reload, TrafficClass traffic_class, StatusCallback callback);
   // Calls `visit` with each sector of `data`, the contents of the pinned `range`, that fails its checksum,
-  // and with whether that checksum is known.
+  // and with that checksum, which may be kUnknownChecksum.
   void ForEachMismatch(ByteRange range, std::span<uint8_t> data,
-                       absl::FunctionRef<void(std::span<uint8_t>, bool)> visit) const;
+                       absl::FunctionRef<void(std::span<uint8_t>, SectorChecksum)> visit) const;
   void UnpinRange(ByteRange range);
 
   void StartPassIfDue();

@@ -39,13 +39,15 @@ bool OverlapsFailedMutation(const ReplicaHandle& handle, ByteRange range) {
 
 absl::StatusOr<Buffer> RejectPoison(const Poison& poison, uint64_t offset, absl::StatusOr<Buffer> data) {
   std::vector<ByteRange> damaged_ranges;
+  std::vector<SectorChecksum> lost_checksums;
   for (uint64_t position = 0; data.ok() && position < data->size(); position += kSectorSize) {
-    if (poison.IsPoisoned(data->span().subspan(position)))
-      AppendRange(damaged_ranges, {offset + position, kSectorSize});
+    if (!poison.IsPoisoned(data->span().subspan(position))) continue;
+    AppendRange(damaged_ranges, {offset + position, kSectorSize});
+    lost_checksums.push_back(poison.LoadLostChecksum(data->span().subspan(position)));
   }
   if (damaged_ranges.empty()) return data;
   CountRareBranch("store.damaged_read");
-  return MakeDamageError(damaged_ranges, poison.HasUnreadableSector(data->span()));
+  return MakeDamageError(damaged_ranges, poison.HasUnreadableSector(data->span()), lost_checksums);
 }
 
 }  // namespace

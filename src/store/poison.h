@@ -38,7 +38,17 @@ class Poison {
     return count;
   }
 
+  // A poisoned sector can carry the checksum of the data that it replaces. The default is kUnknownChecksum.
+  void StoreLostChecksum(std::span<uint8_t> sector, SectorChecksum checksum) const {
+    StoreValue(sector, kLostChecksumOffset, word_ ^ checksum);
+  }
+  SectorChecksum LoadLostChecksum(std::span<const uint8_t> sector) const {
+    return static_cast<SectorChecksum>(LoadValue<uint64_t>(sector, kLostChecksumOffset) ^ word_);
+  }
+
  private:
+  static constexpr size_t kLostChecksumOffset = 2 * sizeof(uint64_t);
+
   uint64_t word_;
 };
 

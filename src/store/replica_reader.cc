@@ -142,13 +142,14 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
 
 void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data) const {
   state_.checksums.ForEachMismatch(
-      GetDiskRange(part), data, [&](std::span<uint8_t> sector, bool has_checksum) {
+      GetDiskRange(part), data, [&](std::span<uint8_t> sector, SectorChecksum checksum) {
         const uint8_t* new_data =
             FindDirectWrite(part.extent, part.range.offset + (sector.data() - data.data()));
         if (new_data == nullptr) {
           const Poison& poison = state_.device.poison();
-          return has_checksum && !poison.IsUnreadable(sector) ? poison.FillSectors(sector)
-                                                              : poison.FillUnreadableSectors(sector);
+          checksum != kUnknownChecksum && !poison.IsUnreadable(sector) ? poison.FillSectors(sector)
+                                                                       : poison.FillUnreadableSectors(sector);
+          return poison.StoreLostChecksum(sector, checksum);
         }
         CountRareBranch("store.read_during_direct_write");
         std::copy_n(new_data, kSectorSize, sector.data());

@@ -1,8 +1,8 @@
 #include "mirror/io/partial_read.h"
 
-#include "protocol/messages.h"
-
 #include "base/refusal.h"
+#include "protocol/messages.h"
+#include "store/checksum.h"
 
 namespace sidewinder {
 namespace {
@@ -15,6 +15,19 @@ struct PartialRead {
   RangeSet remaining_ranges;
   PartialData result;
 };
+
+// `ranges` are those of the kDamaged `reply`.
+void AddLostChecksums(const Frame& reply, const std::vector<ByteRange>& ranges, PartialData& result) {
+  pb::RangeList damage;
+  if (!ParseMessage(reply.payload, damage)) return;
+  auto checksum = damage.lost_checksums().begin();
+  for (const ByteRange range : ranges) {
+    for (uint64_t offset = range.offset; offset < range.end() && checksum != damage.lost_checksums().end();
+         offset += kSectorSize, ++checksum) {
+      if (*checksum != kUnknownChecksum) result.lost_checksums[offset] = *checksum;
+    }
+  }
+}
 
 void ReadNextRun(Replica& replica, std::unique_ptr<PartialRead> read) {
   if (read->remaining_ranges.IsEmpty()) return read->callback(std::move(read->result));
@@ -41,6 +54,7 @@ void ReadNextRun(Replica& replica, std::unique_ptr<PartialRead> read) {
                         const std::vector<ByteRange> damaged_ranges = ParseDamagedRanges(run, reply);
                         if (damaged_ranges.empty()) return read->callback(GetReplyStatus(reply));
                         for (const ByteRange range : damaged_ranges) result.damaged_ranges.Add(range);
+                        AddLostChecksums(reply, damaged_ranges, result);
                         result.may_damage_be_temporary |= MayDamageBeTemporary(reply);
                         read->remaining_ranges.Remove(result.damaged_ranges);
                       }
@@ -49,6 +63,12 @@ void ReadNextRun(Replica& replica, std::unique_ptr<PartialRead> read) {
 }
 
 }  // namespace
+
+bool PartialData::MatchesLostSector(uint64_t offset, std::span<const uint8_t> candidate) const {
+  const auto checksum = lost_checksums.find(offset);
+  return checksum != lost_checksums.end() &&
+         (ComputeSectorChecksums(candidate).front() | 1) == (checksum->second | 1);
+}
 
 void ReadAroundDamage(Replica& replica, ByteRange range, FailedWrites failed_writes,
                       ResultCallback<PartialData> callback, bool is_background) {

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <map>
+
 #include "base/range_set.h"
 #include "mirror/replica.h"
 
 namespace sidewinder {
 
 struct PartialData {
+  // True if the sector at `offset` is damaged, and `candidate` has the checksum of the data that it held.
+  bool MatchesLostSector(uint64_t offset, std::span<const uint8_t> candidate) const;
+
   Buffer data;  // Holds zeroes in the damaged sectors.
   RangeSet damaged_ranges;
+  std::map<uint64_t, uint32_t> lost_checksums;  // By offset, for the damaged sectors that still have one.
   bool has_failed_writes = false;
   bool may_damage_be_temporary = false;
   Duration receive_duration{};  // See Frame.

@@ -146,6 +146,7 @@ void BlockCopier::MergeContent(Copy& copy, PartialData content) const {
     copy.content = std::move(content);
     return;
   }
+  copy.content.lost_checksums.merge(content.lost_checksums);
   copy.content.data = Buffer::CopyFrom(copy.content.data.span());
   for (uint64_t position = 0; position < copy.range.length; position += kSectorSize) {
     const ByteRange sector{copy.range.offset + position, kSectorSize};
@@ -212,14 +213,18 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   const std::vector<ByteRange> unknown_sectors = FindDamagedSectors(*copy, SectorState::kUnknown);
   const pb::OpenReply& open_reply = target_.open_state.reply();
   const bool is_new_replica = !open_reply.was_in_sync() && open_reply.intent_base_marks().empty();
-  if (is_new_replica && !unknown_sectors.empty() && !copy->target_content)
-    return ReadTarget(copy, context_.clock.GetTime());
+  if (!unknown_sectors.empty() && !copy->target_content) return ReadTarget(copy, context_.clock.GetTime());
   blocked_blocks_.Remove(range);
   blocked_blocks_.Add(copy->different_blocks);
   RangeSet unreadable_ranges(FindDamagedSectors(*copy, SectorState::kSuperseded));
+  RangeSet sent_ranges(FindDamagedSectors(*copy, SectorState::kCurrent));  // These need no write.
   for (const ByteRange sector : unknown_sectors) {
-    if (is_new_replica &&
-        ElideZeroes(copy->target_content->data.Slice(sector.offset - range.offset, kSectorSize)).empty()) {
+    const Buffer target_data = copy->target_content->data.Slice(sector.offset - range.offset, kSectorSize);
+    if (!copy->target_content->damaged_ranges.Overlaps(sector) &&
+        copy->content.MatchesLostSector(sector.offset, target_data.span())) {
+      CountRareBranch("mirror.sector_verified_by_checksum");
+      sent_ranges.Add(sector);
+    } else if (is_new_replica && ElideZeroes(target_data).empty()) {
       unreadable_ranges.Add(sector);
     } else {
       CountRareBranch("mirror.unverifiable_sector_kept");
@@ -227,7 +232,6 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
     }
   }
   if (blocked_blocks_.Overlaps(range)) blocked_retry_time_ = context_.clock.GetTime() + kBlockedPassDelay;
-  RangeSet sent_ranges(FindDamagedSectors(*copy, SectorState::kCurrent));  // These need no write.
   if (!sent_ranges.IsEmpty()) CountRareBranch("mirror.intact_sector_kept");
   const std::shared_ptr<WriteCapture> capture = std::move(copy->capture);
   const Buffer data = capture->GetLatestContent(std::move(copy->content.data));

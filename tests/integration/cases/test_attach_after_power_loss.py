@@ -95,8 +95,3 @@ def test_unreadable_replica_that_kept_running_does_not_displace_its_restarted_pe
 @known_bug("an attach waits for a bad block that holds the only copy of a recent write")
 def test_bad_block_in_a_merged_write_delays_no_other_sector():
     run_disabled_test("mirror_test", "Server1/InterruptedMergeTest.DISABLED_BadBlockDelaysNoOtherSector/0")
-
-
-@known_bug("the intent of a restarted server is too coarse to prove that a sector near a write is current")
-def test_damaged_sector_near_a_write_is_repaired_from_a_restarted_peer():
-    run_disabled_test("mirror_test", "DamageBesideRestartedPeerTest.DISABLED_SectorNearAWriteIsRepaired")

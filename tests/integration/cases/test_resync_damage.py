@@ -60,6 +60,28 @@ def test_resync_keeps_the_only_intact_copy_of_a_sector(start_cluster, restarts_h
             check_promise(False, "sector 1 is unreadable after the resync")
 
 
+@pytest.mark.parametrize("restarted_servers", [["server1"], ["server0", "server1"]], ids=["peer", "both"])
+def test_damaged_sector_near_a_write_is_repaired_after_a_power_loss(start_cluster, restarted_servers):
+    """A restarted server's intent has units of 64 KiB, so only the checksum proves the peer's sector."""
+    data = os.urandom(256 * KIB)
+    cluster, uri = start_written_volume(start_cluster, data, enable_power_loss=True)
+    flip_sectors(cluster, data, [1])
+    with connect_nbd(uri) as client:
+        if "server0" in restarted_servers:
+            cluster.run("cluster", "kill", "server1")
+        client.pwrite(b"n" * 4 * KIB, 32 * KIB)
+        cluster.run("cluster", "power-loss", "host0", *restarted_servers)
+    cluster.run("cluster", "start", *restarted_servers, "host0")
+
+    def is_repaired():
+        with suppress(nbd.Error), connect_nbd(uri, timeout=30) as client:
+            return client.pread(512, 512) == data[512:1024]
+
+    wait_for_promise(is_repaired, "sector 1 is readable", 30)
+    cluster.run("volume", "scrub", "vol0")  # Ends the report of the reads that failed before the rejoin.
+    cluster.wait_until_healthy(timeout=30)
+
+
 @pytest.mark.isolated
 @pytest.mark.parametrize("sector_indexes, length, latencies", [
     ([3], 4 * KIB, ("750ms", "850ms")),

@@ -144,7 +144,23 @@ TEST_F(DamageTest, ResyncAfterAHostRestartKeepsASectorNearAMissedWrite) {
   ExpectEqualReplicas();
 }
 
-// The source's restart leaves only its coarse intent bitmap.
+// The source's restart leaves only its coarse intent bitmap, as a list that is widened for its length does.
+TEST_F(DamageTest, SectorInACoarseIntentIsKeptIfItHasTheSourcesChecksum) {
+  world_.corruption().SetCorruptDisk(MakeDiskSubject(server0_.name(), 0));
+  FlipBit(server0_, 32 * kKiB);
+  server0_.defects(0).AddBadRange({GetDiskOffset(48 * kKiB), kBlockSize}, OperationFilter::kReads);
+  EjectServer1();
+  server0_.Crash();
+  server0_.Start();
+  RestartHost();
+  world_.RunFor(3s);
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  EXPECT_THAT(Scrub().unreadable_ranges, testing::IsEmpty());
+  Read(kData);
+}
+
+// The target has missed a write to the sector, but after the restarts nothing proves that.
 TEST_F(DamageTest, SectorThatMayBeCurrentIsNeitherServedNorOverwritten) {
   const ByteRange sector{32 * kKiB, kSectorSize};
   const auto read_target = [&] {
@@ -153,8 +169,10 @@ TEST_F(DamageTest, SectorThatMayBeCurrentIsNeitherServedNorOverwritten) {
   };
   const auto expected = read_target();
   world_.corruption().SetCorruptDisk(MakeDiskSubject(server0_.name(), 0));
-  FlipBit(server0_, sector.offset);
   EjectServer1();
+  Write(sector);
+  world_.RunFor(15s);
+  FlipBit(server0_, sector.offset);
   server0_.Crash();
   server0_.Start();
   RestartHost();
@@ -188,10 +206,7 @@ class DamageBesideRestartedPeerTest : public DamageTest {
 
 TEST_F(DamageBesideRestartedPeerTest, SectorFarFromAWriteIsRepaired) { ExpectReadAfterPowerLoss(8 * kMiB); }
 
-// An open bug. tests/integration/cases/test_attach_after_power_loss.py expects it to fail.
-TEST_F(DamageBesideRestartedPeerTest, DISABLED_SectorNearAWriteIsRepaired) {
-  ExpectReadAfterPowerLoss(32 * kKiB);
-}
+TEST_F(DamageBesideRestartedPeerTest, SectorNearAWriteIsRepaired) { ExpectReadAfterPowerLoss(32 * kKiB); }
 
 TEST_F(DamageTest, WrittenZeroesOnTheTargetCountAsData) {
   const ByteRange sector{kSectorSize, kSectorSize};
