@@ -48,13 +48,29 @@ operator's choice. The intent still widens beyond 32,768 scattered writes since 
 
 **Test.** `test_coarse_intent_keeps_the_intact_copy_beside_a_write` and `IntentMapTest.DiscardsDoNotWidenWrites`.
 
-## A coarse intent (open)
+## A coarse intent
 
 The intent is still coarse after 32,768 scattered writes, and the first mount inherits the 64 KiB units of format 1. The journal cannot narrow those, since format 1 overwrote data in place under the intent, without a record.
-So a sector in which the replicas differ is either damaged or holds a write that was in flight, and the disks hold the same bytes in both histories. The only other choice is to leave it out of the reconciliation and fail its reads.
-That is the failed attempt above: after an ordinary crash without any damage, such a sector fails reads while both replicas answer, and can read as new and later as old when only one does.
+So a sector in which the replicas differ is either damaged or holds a write that was in flight, and the disks hold the same bytes in both histories.
 
-**Test.** `test_inherited_intent_keeps_the_intact_copy_beside_a_write`, expected to fail.
+| Option | Verdict |
+| --- | --- |
+| Choose a version, as before | Destroys acknowledged data in the first history. |
+| Save the other version, then overwrite it | Nobody has a durable location for it: hosts keep state in memory, servers only on their disks, and etcd and the logs must not hold tenants' data. The guest would also still read the damage. |
+| Report every difference without checksums | The failed attempt above: each write in flight at a host crash reads as `EIO`. |
+| Leave the coarse part out of the reconciliation | A write in flight can read as new, and later as old when only the other replica answers. |
+| **Report a difference only where no known write explains it, and write back what one replica alone has answered** | Chosen. |
+
+**Fix.** Each intent knows whether it was widened, also across checkpoints. If it was, the server also lists the replica's last 8,192 writes, which is twice what a host can have in flight. Those are reconciled as always.
+The rest of the intent is *ambiguous*: it is compared, and a block that differs becomes a mismatch, with both versions kept. Its reads fail unless every in-sync replica answers alike. A read of an ambiguous sector that is not compared yet, and that only one replica
+answers, is repeated with a write-back. That is the single copy below, and it keeps reads linearizable.
+
+**Cost.** Up to 200 KB per replica without checksums. A write in flight reads as `EIO` until it is overwritten or an operator chooses, if the intent was widened and its server has forgotten the write: format 1 wrote it in place, or a checkpoint and a restart came before the next attach.
+
+**A resync still copies** every differing sector of a coarse intent. Its source is the only in-sync replica and has been serving that version, so this is the single copy again: the sector is damaged, or the target has missed a write to it. Keeping
+each such sector would leave every volume that took 32,768 scattered writes degraded until an operator acts.
+
+**Test.** `test_inherited_intent_keeps_the_intact_copy_beside_a_write`, `test_scattered_writes_keep_the_intact_copy_beside_a_write` and `test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica`.
 
 ## A single copy (open)
 

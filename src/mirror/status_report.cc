@@ -26,6 +26,7 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
                       .unreconciled_bytes = context.divergence.unreconciled_blocks().GetByteCount(),
                       .counters = context.counters};
   status.unreadable_ranges = FindUnreadableRanges(context.replicas).GetRuns();
+  BlockSet disputed_blocks = context.divergence.disputed_blocks().Clone();
   bool has_resync = false;
   std::vector<std::string> wait_reasons;
   for (const Replica* replica : context.replicas.Select()) {
@@ -41,12 +42,12 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
                                .resync_copied_bytes = replica->difference.copied_bytes()});
     status.replicas.back().has_repairable_damage =
         replica->IsInSync() && replica->damage.damaged_ranges().GetRuns() != status.unreadable_ranges;
-    if (!replica->IsInSync() && !replica->difference.disputed_blocks().IsEmpty())
-      status.disputed_ranges = replica->difference.disputed_blocks().GetRuns(context.GetVolumeRange());
+    if (!replica->IsInSync()) disputed_blocks.Add(replica->difference.disputed_blocks());
     has_resync |= status.replicas.back().state == ReplicaState::kResyncing;
     if (replica->IsInSync() && !replica->IsWorking())
       wait_reasons.push_back(replica->DescribeUnavailability());
   }
+  status.disputed_ranges = disputed_blocks.GetRuns(context.GetVolumeRange());
   status.silence_duration = GetSilenceDuration(context);
   if (!context.attach.is_serving()) return status;
   if (context.replicas.GetMask(&Replica::IsWorking) == 0) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/range_set.h"
 #include "fmt/format.h"
 #include "protocol/frame.h"
 #include "protocol/messages.h"
@@ -12,6 +13,7 @@ namespace sidewinder {
 namespace {
 
 constexpr uint64_t kMaxMetadataUpdateCount = 256;
+constexpr size_t kMaxLastWriteCount = 8192;  // Twice the writes that a host can have outstanding.
 
 bool IsSameFence(const pb::Fence& left, const pb::Fence& right) {
   return GetVersion(left) == GetVersion(right) && left.session_id() == right.session_id();
@@ -57,6 +59,7 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, IntentLis
       mount_write_sequence_(is_new ? 0 : store.GetLastWriteSequence(id)) {
   if (mount_write_sequence_ > metadata_.opened_mount_write_sequence())
     metadata_.set_written_mount_id(metadata_.opened_mount_id());
+  if (!is_new && store.GetUnprotectedBytes(id) > 0) last_writes_.emplace();
   is_block_intent_complete_ = is_new || store.GetIntentRanges(id).empty();
   if (!is_block_intent_complete_) {
     const ReplayedWrites replayed = store.GetReplayedWrites(id).value_or(ReplayedWrites());
@@ -190,11 +193,7 @@ std::optional<pb::OpenReply> LocalReplica::GetPendingOpenReply(const pb::StreamI
   return open_callback_ && IsLatestStream(stream) ? std::optional(MakeOpenReply()) : std::nullopt;
 }
 
-pb::OpenReply LocalReplica::MakeOpenReply() {
-  pb::OpenReply reply;
-  reply.set_protocol_version(kProtocolVersion);
-  *reply.mutable_previous_fence() = metadata_.previous_fence();
-  if (metadata_.has_record()) *reply.mutable_record() = metadata_.record();
+void LocalReplica::ReportIntent(pb::OpenReply& reply) {
   // Without checksums, a widened range could spread damage.
   const size_t max_range_count =
       store_.GetUnprotectedBytes(id_) > 0 ? SIZE_MAX : intent_list_budget_.GetMaxRangeCount();
@@ -204,6 +203,21 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
         *reply.mutable_intent_ranges(), EncodeRanges(store_.GetWidenedIntentRanges(id_, max_range_count)));
   intent_list_budget_.RecordList(
       (reply.intent_ranges().runs_size() + reply.recent_write_ranges().runs_size()) / 2);
+  const bool is_widened = is_block_intent_complete_
+                              ? block_intent_.is_widened() || sector_intent_.is_widened()
+                              : store_.IsIntentWidened(id_);
+  if (!is_widened || !last_writes_ || store_.GetUnprotectedBytes(id_) == 0) return;
+  RangeSet last_ranges;
+  for (const auto& [range, sequence] : *last_writes_) last_ranges.Add(range);
+  *reply.mutable_last_write_ranges() = EncodeRanges(last_ranges.GetRuns());
+}
+
+pb::OpenReply LocalReplica::MakeOpenReply() {
+  pb::OpenReply reply;
+  reply.set_protocol_version(kProtocolVersion);
+  *reply.mutable_previous_fence() = metadata_.previous_fence();
+  if (metadata_.has_record()) *reply.mutable_record() = metadata_.record();
+  ReportIntent(reply);
   *reply.mutable_intent_base_marks() = metadata_.intent_base_marks();
   for (const WriteMark mark : store_.GetMountHistory()) *reply.add_mount_history() = EncodeMark(mark);
   reply.set_supports_checksums(true);
@@ -311,6 +325,10 @@ void LocalReplica::RecordWrite(ByteRange range, uint64_t sequence) {
 }
 
 void LocalReplica::AddIntent(ByteRange range, uint64_t sequence) {
+  if (last_writes_) {
+    if (last_writes_->size() == kMaxLastWriteCount) last_writes_->pop_front();
+    last_writes_->emplace_back(range, sequence);
+  }
   const uint64_t start = std::min(AlignUp(range.offset, kBlockSize), range.end());
   const uint64_t end = std::max(AlignDown(range.end(), kBlockSize), start);
   if (range.offset < start) sector_intent_.AddRange({range.offset, start - range.offset}, sequence);
@@ -337,6 +355,7 @@ void LocalReplica::ClearBlockIntent(uint64_t sequence) {
   if (store_.IsFailingWrites()) return;
   for (IntentMap* intent : {&block_intent_, &sector_intent_})
     intent->ClearRegions(sequence, [](ByteRange) { return false; });
+  if (last_writes_) std::erase_if(*last_writes_, [&](const auto& write) { return write.second <= sequence; });
   is_block_intent_complete_ = true;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "proto/access.pb.h"
@@ -107,6 +108,7 @@ class LocalReplica {
   bool IsLatestStream(const pb::StreamId& stream) const;
   void RaiseMinGeneration(uint64_t generation);
   pb::OpenReply MakeOpenReply();
+  void ReportIntent(pb::OpenReply& reply);
   void OpenIfReadable(const absl::Status& write_error);
   void FinishOpen(const absl::Status& status, bool is_read_only = false);
   bool IsSoleMember() const;
@@ -146,6 +148,8 @@ class LocalReplica {
   IntentMap sector_intent_{kSectorSize,
                            IntentMap::kDefaultMaxRegionCount};  // Of the writes of partial blocks.
   bool is_block_intent_complete_ = false;
+  // Only for a replica with unprotected data: its last writes and their sequences, oldest first.
+  std::optional<std::deque<std::pair<ByteRange, uint64_t>>> last_writes_;
 };
 
 }  // namespace sidewinder

@@ -135,6 +135,7 @@ void EncodeReplica(const StoredReplica& replica, ListLimits limits, pb::Checkpoi
   if (message.has_sector_intent()) {
     *message.mutable_sector_intent_runs() =
         EncodeRuns<google::protobuf::RepeatedField<uint64_t>>(ranges, kSectorSize);
+    message.set_is_sector_intent_exact(!replica.intent.is_widened() && ranges == replica.intent.GetRanges());
   } else {
     *message.mutable_intent_runs() = EncodeRuns(ranges, kIntentUnitSize);
   }
@@ -152,9 +153,12 @@ bool DecodeReplica(const pb::Checkpoint::Replica& message, StoredReplica& replic
     return false;
   if (message.has_sector_intent()) replica.intent.SetMinUnitSize(kSectorSize);
   const auto add_intent = [&](ByteRange range) { replica.intent.AddRange(range, 0); };
-  return DecodeRuns(message.intent_runs(), kIntentUnitSize, kMaxVolumeSize, add_intent) &&
-         DecodeRuns(message.sector_intent_runs(), kSectorSize, kMaxVolumeSize, add_intent) &&
-         message.replica_number() != 0 && replica.metadata.size() <= Store::kMaxMetadataSize;
+  const bool has_valid_intent =
+      DecodeRuns(message.intent_runs(), kIntentUnitSize, kMaxVolumeSize, add_intent) &&
+      DecodeRuns(message.sector_intent_runs(), kSectorSize, kMaxVolumeSize, add_intent);
+  if (!message.is_sector_intent_exact()) replica.intent.MarkWidened();
+  return has_valid_intent && message.replica_number() != 0 &&
+         replica.metadata.size() <= Store::kMaxMetadataSize;
 }
 
 EncodedRuns EncodeReservedArea(const ReservedArea& area) {

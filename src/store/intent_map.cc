@@ -28,6 +28,7 @@ IntentMap::IntentMap(uint64_t min_unit_size, size_t max_region_count)
 
 void IntentMap::SetMinUnitSize(uint64_t min_unit_size) {
   if (min_unit_size == min_unit_size_) return;
+  if (min_unit_size < min_unit_size_) MarkWidened();
   min_unit_size_ = min_unit_size;
   unit_size_ < min_unit_size ? ChangeUnitSize(min_unit_size) : ShrinkUnits();
 }
@@ -49,6 +50,7 @@ void IntentMap::AddToBitmap(ByteRange range, uint64_t sequence) {
   while (range.length / GetRegionSize() > max_region_count_) ChangeUnitSize(2 * unit_size_);
   SetBits(range, sequence);
   while (regions_.size() > max_region_count_) ChangeUnitSize(2 * unit_size_);
+  is_widened_ |= unit_size_ > min_unit_size_;
 }
 
 size_t IntentMap::ClearLongRanges(uint64_t sequence, absl::FunctionRef<bool(ByteRange)> is_busy) {
@@ -75,6 +77,7 @@ size_t IntentMap::ClearRegions(uint64_t sequence, absl::FunctionRef<bool(ByteRan
     return region.second.max_sequence <= sequence && !is_busy({region.first, GetRegionSize()});
   });
   ShrinkUnits();
+  is_widened_ &= !regions_.empty() || !long_ranges_.empty();
   return removed_count;
 }
 

@@ -25,6 +25,10 @@ class IntentMap {
   uint64_t min_unit_size() const { return min_unit_size_; }
   // `min_unit_size` is a power of two.
   void SetMinUnitSize(uint64_t min_unit_size);
+  // True if the map may include units of min_unit_size() that no range touched. Ends when it becomes empty.
+  bool is_widened() const { return is_widened_; }
+  // For a map that was filled from a widened list.
+  void MarkWidened() { is_widened_ = !regions_.empty() || !long_ranges_.empty(); }
 
   // Returns `range` extended to whole units.
   ByteRange AddRange(ByteRange range, uint64_t sequence);
@@ -60,6 +64,7 @@ class IntentMap {
   uint64_t min_unit_size_;
   size_t max_region_count_;
   uint64_t unit_size_;
+  bool is_widened_ = false;
   absl::btree_map<uint64_t, Region> regions_;  // By offset.
   std::vector<LongRange> long_ranges_;
 };

@@ -32,6 +32,9 @@ class JournaledStore final : public Store {
   }
   uint64_t GetLastWriteSequence(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetWidenedIntentRanges(ReplicaId replica_id, size_t max_range_count) const override;
+  bool IsIntentWidened(ReplicaId replica_id) const override {
+    return GetHandle(replica_id).replica->intent.is_widened();
+  }
   std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const override;
   std::optional<uint64_t> GetIntactWriteSequence(ReplicaId replica_id) const override;
   const std::optional<ReplayedWrites>& GetReplayedWrites(ReplicaId replica_id) const override;

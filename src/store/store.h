@@ -108,6 +108,8 @@ class Store {
   // The same, widened until there are at most `max_range_count`, which is at least 1.
   virtual std::vector<ByteRange> GetWidenedIntentRanges(ReplicaId replica_id,
                                                         size_t max_range_count) const = 0;
+  // For a replica with unprotected data: whether GetIntentRanges may include sectors that were not written.
+  virtual bool IsIntentWidened(ReplicaId replica_id) const = 0;
   // The sorted, disjoint parts of `range` that may hold non-zero data.
   virtual std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const = 0;
 

@@ -6,6 +6,7 @@ namespace sidewinder {
 
 void ReadComparison::AddReply(ReplicaMask mask, const Buffer& data) {
   outstanding_mask_ &= ~mask;
+  if (!data.empty()) compared_mask_ |= mask;
   if (first_data_.empty()) {
     first_data_ = data;
     return;

@@ -24,6 +24,8 @@ class ReadComparison {
   ByteRange range() const { return range_; }
   ReplicaMask outstanding_mask() const { return outstanding_mask_; }
   bool IsComplete() const { return outstanding_mask_ == 0; }
+  // Returns the replicas whose data GetDifferentRanges accounts for.
+  ReplicaMask GetComparedMask() const { return capture_->has_failed_write() ? 0 : compared_mask_; }
   RangeSet GetDifferentRanges() const {
     return capture_->has_failed_write() ? RangeSet() : different_ranges_;
   }
@@ -33,6 +35,7 @@ class ReadComparison {
   const std::shared_ptr<WriteCapture> capture_;
   Buffer first_data_;
   ReplicaMask outstanding_mask_ = 0;
+  ReplicaMask compared_mask_ = 0;
   RangeSet ignored_ranges_;
   RangeSet different_ranges_;
 };

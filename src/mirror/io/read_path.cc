@@ -176,7 +176,8 @@ bool ReadPath::StartComparison(uint64_t read_id, PendingRead& read, Replica& fir
   };
   const ByteRange range = read.header.range();
   if (!read.awaits_failed_writes || read.comparison ||
-      (context_.replicas.GetMask(lacks_checksums) == 0 && !context_.divergence.HasMismatchIn(range)))
+      (context_.replicas.GetMask(lacks_checksums) == 0 && !context_.divergence.HasMismatchIn(range) &&
+       !context_.divergence.HasAmbiguousSectorIn(range)))
     return false;
   read.comparison =
       std::make_shared<ReadComparison>(range, write_path_.StartCapture(range, kAllReplicasMask));
@@ -212,7 +213,13 @@ void ReadPath::FinishComparison(uint64_t read_id) {
   const ByteRange range = read.comparison->range();
   RangeSet different_ranges = read.comparison->GetDifferentRanges();
   for (const ByteRange run : context_.divergence.GetUnreconciledRuns(range)) different_ranges.Remove(run);
-  if (different_ranges.IsEmpty()) return read.callback(std::move(read.data));
+  const bool lacks_reply = (context_.replicas.GetInSyncMask() & ~read.comparison->GetComparedMask()) != 0;
+  if (different_ranges.IsEmpty() && !(lacks_reply && context_.divergence.disputed_blocks().Overlaps(range))) {
+    // The silent replica may hold an unacknowledged write, so this data needs a write-back.
+    if (lacks_reply && context_.divergence.AllowWriteBack(range))
+      return Read(range, read.arrival_time, std::move(read.callback));
+    return read.callback(std::move(read.data));
+  }
   read.callback(absl::DataLossError(
       fmt::format("the replicas differ at offset={} length={}", range.offset, range.length)));
 }
@@ -492,7 +499,7 @@ void ReadPath::InvalidateReads(ByteRange range) {
 void ReadPath::FailReads(const absl::Status& error) {
   unsent_read_ids_.clear();
   while (!reads_.empty()) Complete(reads_.front().first, error);
-  while (!compared_reads_.empty()) FinishComparison(compared_reads_.begin()->first);
+  while (!compared_reads_.empty()) compared_reads_.extract(compared_reads_.begin()).mapped().callback(error);
 }
 
 }  // namespace sidewinder

@@ -23,6 +23,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
     context_.divergence.RecordReconciledRange(range);
     context_.writes.RaiseBarrier();
   }
+  if (!context_.divergence.disputed_blocks().IsEmpty()) context_.divergence.EndDispute(range);
   std::erase_if(captures_, [](const auto& capture) { return capture.expired(); });
   for (const auto& capture : captures_) capture.lock()->AddWrite(range, data);
 

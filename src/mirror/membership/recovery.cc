@@ -395,10 +395,14 @@ void Recovery::LoadIntentBitmaps() {
     for (const ByteRange run :
          context_.divergence.FindUnwrittenMismatch(replica->open_state.reply()).GetRuns())
       intent.Remove(run);
-    unreconciled_intent_.Add(intent);
+    const pb::OpenReply& reply = replica->open_state.reply();
+    const auto last_writes = DecodeRanges(reply.last_write_ranges());
+    (reply.has_last_write_ranges() ? ambiguous_intent_ : unreconciled_intent_).Add(intent);
+    for (const ByteRange range : last_writes.value_or(std::vector<ByteRange>()))
+      unreconciled_intent_.Add(range);
     if (!intent_.GetBlocks().IsEmpty()) context_.writes.RecordIntent();
     if (std::popcount(replicas.GetMask(&Replica::IsDifferenceKnown)) > 1)
-      context_.divergence.AddIntent(unreconciled_intent_);
+      context_.divergence.AddIntent(unreconciled_intent_, ambiguous_intent_);
   }
 }
 

@@ -104,6 +104,7 @@ class Recovery {
   std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
   SectorSet intent_;                                    // Of every replica that has been kept.
   SectorSet unreconciled_intent_;   // The same without a known mismatch, which a resync must still compare.
+  SectorSet ambiguous_intent_;      // Replaces that for a widened intent; see VolumeDivergence.
   uint64_t complete_sequence_ = 0;  // Of the highest record.
   uint64_t initial_write_sequence_ = 0;  // Precedes this mirror's first write.
   std::optional<RecentWriteMerger> merger_;

@@ -32,6 +32,7 @@ void Reconciler::Advance() {
       [this](ByteRange range, Comparison::Outcome outcome) {
         context_.divergence.SetUnverifiable(range, outcome == Comparison::Outcome::kUnverifiable);
         if (outcome == Comparison::Outcome::kEqual) return context_.divergence.RecordReconciledRange(range);
+        if (outcome == Comparison::Outcome::kDifferent) context_.divergence.RecordDifference(range);
         if (outcome != Comparison::Outcome::kUnverifiable) different_blocks_.Add(range);
         context_.clock.WakeNow();
       });

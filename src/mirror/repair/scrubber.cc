@@ -90,6 +90,7 @@ void Scrubber::HandleOutcome(ByteRange range, Comparison::Outcome outcome) {
   if (needs_rewrite) run_->rewritten_blocks.Add(range);
   if (needs_rewrite || outcome == kUnreadable) return run_->retried_blocks.Add(range);
   run_->compared_bytes += range.length;
+  if (outcome != kDifferent) context_.divergence.EndDispute(range);
   (outcome == kDifferent ? run_->mismatched_blocks : run_->equal_blocks).Add(range);
 }
 

@@ -2,15 +2,17 @@
 
 #include <bit>
 
+#include "base/coverage.h"
 #include "mirror/mirror_context.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
 
 bool VolumeDivergence::HasMismatchIn(ByteRange range) const {
-  return std::ranges::any_of(context_.layout().mismatched().ranges(), [&](const auto& mismatch) {
-    return range.Overlaps({mismatch.offset(), mismatch.length()});
-  });
+  return disputed_blocks_.Overlaps(range) ||
+         std::ranges::any_of(context_.layout().mismatched().ranges(), [&](const auto& mismatch) {
+           return range.Overlaps({mismatch.offset(), mismatch.length()});
+         });
 }
 
 std::vector<ByteRange> VolumeDivergence::GetUnreconciledRuns(ByteRange range) const {
@@ -18,8 +20,9 @@ std::vector<ByteRange> VolumeDivergence::GetUnreconciledRuns(ByteRange range) co
   const ReplicaMask unprotected_mask = context_.replicas.GetMask([](const Replica& replica) {
     return replica.IsInSync() && replica.IsDifferenceKnown() && replica.open_state.MayLackChecksums();
   });
-  return unprotected_mask != 0 || HasMismatchIn(range) ? unreconciled_sectors_.GetRuns(range)
-                                                       : unreconciled_blocks_.GetRuns(range);
+  return unprotected_mask != 0 || HasMismatchIn(range) || HasAmbiguousSectorIn(range)
+             ? unreconciled_sectors_.GetRuns(range)
+             : unreconciled_blocks_.GetRuns(range);
 }
 
 RangeSet VolumeDivergence::FindUnwrittenMismatch(const pb::OpenReply& reply) const {
@@ -33,22 +36,43 @@ RangeSet VolumeDivergence::FindUnwrittenMismatch(const pb::OpenReply& reply) con
   return ranges;
 }
 
-void VolumeDivergence::AddIntent(const SectorSet& sectors) {
+void VolumeDivergence::AddIntent(const SectorSet& sectors, const SectorSet& ambiguous_sectors) {
   unreconciled_sectors_.Add(sectors);
+  ambiguous_sectors_.Add(ambiguous_sectors);
   unreconciled_blocks_.Add(sectors.GetBlocks());
+  unreconciled_blocks_.Add(ambiguous_sectors.GetBlocks());
+}
+
+bool VolumeDivergence::AllowWriteBack(ByteRange range) {
+  if (!HasAmbiguousSectorIn(range)) return false;
+  for (const ByteRange run : ambiguous_sectors_.GetRuns(range)) unreconciled_sectors_.Add(run);
+  ambiguous_sectors_.Remove(range);
+  return true;
+}
+
+void VolumeDivergence::RecordDifference(ByteRange range) {
+  for (ByteRange block{range.offset, kBlockSize}; block.offset < range.end(); block.offset += kBlockSize) {
+    if (!HasAmbiguousSectorIn(block) || !unreconciled_sectors_.GetRuns(block).empty()) continue;
+    CountRareBranch("mirror.ambiguous_block_disputed");
+    RecordReconciledRange(block);
+    disputed_blocks_.Add(block);
+  }
 }
 
 void VolumeDivergence::RecordReconciledRange(ByteRange range) {
   unreconciled_sectors_.Remove(range);
+  ambiguous_sectors_.Remove(range);
   unreconciled_blocks_.Remove(range);
   for (const uint64_t offset : {range.offset, range.end() - 1}) {
     const ByteRange block{AlignDown(offset, kBlockSize), kBlockSize};
-    if (unreconciled_sectors_.GetRuns(block).empty()) unreconciled_blocks_.Remove(block);
+    if (unreconciled_sectors_.GetRuns(block).empty() && !HasAmbiguousSectorIn(block))
+      unreconciled_blocks_.Remove(block);
   }
 }
 
 void VolumeDivergence::RecordReconciledBlocks(const BlockSet& blocks) {
   unreconciled_sectors_.Remove(blocks);
+  ambiguous_sectors_.Remove(blocks);
   unreconciled_blocks_.Remove(blocks);
 }
 
@@ -82,6 +106,7 @@ void VolumeDivergence::HandleExclusion(bool was_required) {
   if (std::popcount(required_mask) >= 2) return;
   unreconciled_blocks_.Clear();
   unreconciled_sectors_ = {};
+  ambiguous_sectors_ = {};
 }
 
 void VolumeDivergence::DistrustUnsettledRanges() {

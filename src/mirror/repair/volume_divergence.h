@@ -6,6 +6,9 @@ namespace sidewinder {
 
 // Where the required replicas may differ from each other, through writes that no guest saw acknowledged. It
 // also passes those ranges on to the ReplicaDifference of every other replica.
+//
+// A sector is *ambiguous* if it has no checksum and only a widened intent names it. A difference there may be
+// damage, so no version is chosen: its block becomes *disputed*, and waits for an overwrite or an operator.
 class VolumeDivergence {
  public:
   explicit VolumeDivergence(MirrorContext& context) : context_(context) {}
@@ -23,7 +26,11 @@ class VolumeDivergence {
   }
   // A comparison that spans a change of this counter is void.
   uint64_t change_count() const { return change_count_; }
-  // True if the last scrub found acknowledged data in `range` to differ.
+  const BlockSet& disputed_blocks() const { return disputed_blocks_; }
+  bool HasAmbiguousSectorIn(ByteRange range) const {
+    return unreconciled_blocks_.Overlaps(range) && !ambiguous_sectors_.GetRuns(range).empty();
+  }
+  // True if the last scrub found acknowledged data in `range` to differ, or it has a disputed block.
   bool HasMismatchIn(ByteRange range) const;
   bool HasUnsettledRanges() const { return !unsettled_ranges_.IsEmpty(); }
 
@@ -31,7 +38,12 @@ class VolumeDivergence {
   // include. A reconciliation could overwrite their intact version.
   RangeSet FindUnwrittenMismatch(const pb::OpenReply& reply) const;
   // `sectors` had writes in flight when the previous owner stopped.
-  void AddIntent(const SectorSet& sectors);
+  void AddIntent(const SectorSet& sectors, const SectorSet& ambiguous_sectors);
+  // Lets a write-back replace the ambiguous sectors of `range`. Returns false if that changes nothing.
+  bool AllowWriteBack(ByteRange range);
+  // A comparison found each block of `range` to differ. Disputes those that have only ambiguous sectors.
+  void RecordDifference(ByteRange range);
+  void EndDispute(ByteRange range) { disputed_blocks_.Remove(range); }
   // The required replicas are equal in `range`, or a write to all of them has been submitted.
   void RecordReconciledRange(ByteRange range);
   void RecordReconciledBlocks(const BlockSet& blocks);
@@ -54,8 +66,10 @@ class VolumeDivergence {
 
  private:
   MirrorContext& context_;
-  BlockSet unreconciled_blocks_;  // Those of `unreconciled_sectors_`.
+  BlockSet unreconciled_blocks_;  // Those of the next two sets.
   SectorSet unreconciled_sectors_;
+  SectorSet ambiguous_sectors_;
+  BlockSet disputed_blocks_;
   BlockSet unverifiable_blocks_;  // Meaningful only for unreconciled blocks.
   RangeSet unsettled_ranges_;
   uint64_t change_count_ = 0;

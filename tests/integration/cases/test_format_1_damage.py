@@ -8,11 +8,12 @@ import nbd
 import pytest
 
 from case_helpers import (KIB, MIB, add_run_directory, check_promise, get_released_executable, known_bug,
-                          upgrade_cluster)
+                          upgrade_cluster, wait_for_promise)
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from test_resync_damage import flip_sectors, start_written_volume
 
 DATA = os.urandom(256 * KIB)
+SCATTERED_WRITE_COUNT = 33000
 
 
 @pytest.fixture
@@ -91,8 +92,9 @@ def test_coarse_intent_keeps_the_intact_copy_beside_a_write(volume):
     check_intact_copy_remains(cluster, uri)
 
 
-@known_bug("the intent of format 1 includes sectors that the guest did not write")
-def test_inherited_intent_keeps_the_intact_copy_beside_a_write(start_cluster):
+@pytest.fixture
+def volume_with_inherited_intent(start_cluster):
+    """Sector 1 differs on server0, inside an intent of 64 KiB units. The host is down."""
     cluster, uri = start_written_volume(start_cluster, DATA, executable=get_released_executable("4ed11a3"))
     flip_sectors(cluster, DATA, [1])
     with connect_nbd(uri) as client:
@@ -101,8 +103,73 @@ def test_inherited_intent_keeps_the_intact_copy_beside_a_write(start_cluster):
     cluster.executable = SIDEWINDER_EXECUTABLE
     for name in ("server0", "server1"):
         add_run_directory(cluster, name)
-    cluster.run("cluster", "start", "controller0", "server0", "server1", "host0")
+    cluster.run("cluster", "start", "controller0", "server0", "server1")
+    return cluster, uri
+
+
+def test_inherited_intent_keeps_the_intact_copy_beside_a_write(volume_with_inherited_intent):
+    cluster, uri = volume_with_inherited_intent
+    cluster.run("cluster", "start", "host0")
+    wait_for_promise(lambda: cluster.get_volume("vol0")["mismatched"]["total_bytes"], "a report", 20)
     check_intact_copy_remains(cluster, uri)
+
+
+def test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica(volume_with_inherited_intent):
+    """The difference may be an unacknowledged write, so no read may undo an earlier one."""
+    def read_sector():
+        with suppress(nbd.Error):
+            return client.pread(512, 512)
+
+    cluster, uri = volume_with_inherited_intent
+    cluster.run("fault", "freeze", "server0", "--ops", "reads")
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        assert read_sector() == DATA[512:1024]
+        cluster.run("fault", "clear", "server0")
+        cluster.wait_until_healthy()
+        cluster.run("cluster", "kill", "server1")
+        check_promise(read_sector() == DATA[512:1024], "a later read returned the other version")
+
+
+def widen_intent(client):
+    """Discards one sector in each of more regions than an intent lists exactly."""
+    for index in range(SCATTERED_WRITE_COUNT):
+        client.aio_trim(512, MIB + index * 32 * KIB, lambda error: 1)
+        while client.aio_in_flight() >= 256:
+            client.poll(-1)
+    while client.aio_in_flight() > 0:
+        client.poll(-1)
+
+
+@pytest.mark.parametrize("server_fault", ["stop", None])
+def test_scattered_writes_keep_the_intact_copy_beside_a_write(volume, server_fault):
+    cluster, uri = volume
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        widen_intent(client)
+        cluster.run("cluster", "kill", "host0")
+    if server_fault:
+        cluster.run("cluster", server_fault, "server0", "server1")
+    cluster.run("cluster", "start", "server0", "server1", "host0")
+    check_intact_copy_remains(cluster, uri)
+
+
+def test_unacknowledged_write_in_a_widened_intent_is_reconciled(volume):
+    cluster, uri = volume
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    with connect_nbd(uri, timeout=30) as client:
+        widen_intent(client)
+        cluster.run("cluster", "pause", "server1")
+        client.aio_pwrite(b"n" * 512, 128 * KIB)
+        time.sleep(0.1)
+        cluster.run("cluster", "kill", "host0", "server1")
+    cluster.run("cluster", "start", "server1", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        try:
+            assert client.pread(512, 128 * KIB) in (b"n" * 512, DATA[128 * KIB:][:512])
+        except nbd.Error:
+            check_promise(False, "the unacknowledged write counts as a mismatch")
 
 
 @known_bug("a single copy without checksums cannot be verified")
