@@ -78,4 +78,13 @@ Take two histories. In one, the guest wrote X and a bit flipped to give Y. In th
 and only the peer differs. While the peer is down or frozen, a read must return Y within 2 s in the second history, so it does in the first. Waiting for the peer would stop every such guest during each server's
 restart in the rolling upgrade itself, and for good if the peer's disk has died.
 
+| Idea, for 3.0 | Why not |
+| --- | --- |
+| Compare with a stale peer where it has missed no write | Only while that peer answers, which is the short time of its resync. The case is a peer that is down or frozen. |
+| Add checksums at the first mount, without the peer | They would certify the damage. The scrub adds them only where both replicas agree. |
+| `ok-to-stop` refuses until the volume has checksums | The upgrade from format 1 itself needs those stops, a disk without room for checksums could never be maintained, and a crash asks nobody. |
+
+The promises allow the outcome: they cover crashes, stalls and stale copies, and require an answer within 2 s from a healthy in-sync copy. A disk that silently returns other bytes is detected only through checksums, which this data never had.
+The exposure ends with the volume's first scrub, which starts by itself after the upgrade.
+
 **Test.** `test_last_copy_does_not_return_damage`, expected to fail.

@@ -23,6 +23,18 @@ The table also covers a declaration that waits or refuses while the owner is sil
 Sending the operator to `volume salvage` instead keeps the old volume consistent only in name: the guest moves to the copy, and the isolated host's writes are abandoned just the same. It would also
 replace the documented recovery from a lost rack by a full copy of each volume.
 
+**A second look, for 3.0,** found no fix either.
+
+| Idea | Why not |
+| --- | --- |
+| The server stops once it has heard no controller for long, instead of the host | The same lease. In the first history its replica is healthy and the guest must not wait. |
+| Only the ejection needs a third node, such as any other server | In the first history no third node answers. A volume that was degraded before the partition needs no ejection at all. |
+| The takeover is refused until the host is proved dead | The product has no access to the host's power, and a destroyed host never proves anything. |
+| Other servers pass the takeover on to the host | Helps only if the partition is incomplete. A controller or the volume's other server already does so, and the complete partition remains. |
+
+The promises allow the outcome: the writes were saved while degraded, so they survive only as long as that server does, and the operator has declared that it does not. They are not destroyed, though. If the server returns,
+its replica is kept for `volume salvage --from-lost-replica`.
+
 **Test.** `test_isolated_host_acknowledges_no_write_after_its_server_was_declared_lost`, expected to fail, in `tests/integration/cases/test_lost_evidence.py`.
 
 **With the etcd witness.** One of 9,000 simulator seeds with `roll_back_disk,restore_etcd,cut_all_power,roll_back_etcd` forced lost such writes, within the documented exception for a restore. After the declaration, the host started on an old state file and completed a prepared

@@ -22,6 +22,18 @@ its replica is healthy, and for evidence that never comes. The stale peer has no
 | Another disk of the server | The guest would wait when that disk stalls beside a healthy replica. A snapshot of the machine returns both disks together. |
 | Any of these, after the acknowledgement | The two histories remain, for a shorter time. Heartbeats do that already; another disk would add only the outages of the control plane. This was not built. |
 
-The identity of the disk's file would expose a `cp`, but no snapshot or lost write, and would flag every disk file that is moved.
+**The identity of the disk's file** could be stored at each open, and consulted only in this situation. That would pass the test, which renames a copy into place. But `cp` onto the file and `dd` onto a device keep the identity, as does a snapshot's
+rollback, and the fleet's disks are devices. It would also stop the complete copy that an operator makes to rescue a disk after a crash. It was not built.
 
-**Test.** `test_disk_copy_newer_than_the_last_heartbeat_is_not_served` in `tests/integration/cases/test_lost_evidence.py`.
+**The two histories,** for a volume whose only in-sync replica is on server S, and a moment T after S's last heartbeat:
+
+| | First | Second |
+| --- | --- | --- |
+| At T | The host and S lose power. | The disk is copied. One more write is acknowledged, the host and S lose power, and the copy is put back. |
+| The disk, etcd and the stale peer | As at T | As at T |
+| The memory of the host and of S | Empty | Empty |
+| Required | Serve: a healthy in-sync copy exists, and no evidence will ever arrive. | Nothing. A write that is saved while degraded survives only as long as its server does, and that server's disk was replaced. |
+
+So the attach serves. **It now also emits `replica_unverified`** in exactly this situation, which tells an operator who did restore a disk which volumes to check. A restart of only the server's daemon emits nothing, since its own mark decides.
+
+**Test.** `test_disk_copy_newer_than_the_last_heartbeat_is_not_served` and `test_attach_reports_a_last_replica_without_marks` in `tests/integration/cases/test_lost_evidence.py`.

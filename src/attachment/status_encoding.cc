@@ -106,6 +106,8 @@ const char* GetEventKindName(MirrorEvent::Kind kind) {
       return "replica_rejoined";
     case MirrorEvent::Kind::kRolledBack:
       return "replica_rolled_back";
+    case MirrorEvent::Kind::kUnverified:
+      return "replica_unverified";
     case MirrorEvent::Kind::kRepaired:
       return "damage_repaired";
     case MirrorEvent::Kind::kUnreadable:

@@ -66,7 +66,8 @@ struct MirrorEvent {
     kRetired,  // Dropped from the in-sync set at the end of a move.
     kRejoined,
     kRolledBack,
-    kFenced,  // Another owner exists; the mirror has stopped and erased its state.
+    kUnverified,  // The only in-sync replica serves, but no node knows whether it has the last writes.
+    kFenced,      // Another owner exists; the mirror has stopped and erased its state.
     kRepaired,
     kUnreadable,  // Sectors are damaged on every in-sync replica.
   };

@@ -67,8 +67,9 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, IntentLis
   }
   metadata_.set_revoked_generation(
       std::max(metadata_.revoked_generation(), generations.LoadRevokedGeneration(id)));
-  if (!is_new && !metadata_.rolled_back() &&
-      !IsMarkCovered(generations.LoadMark(id), store.GetMountHistory())) {
+  const WriteMark server_mark = is_new ? WriteMark{} : generations.LoadMark(id);
+  has_server_mark_ = server_mark.mount_id != 0;
+  if (!metadata_.rolled_back() && !IsMarkCovered(server_mark, store.GetMountHistory())) {
     CountRareBranch("replica.flagged_by_own_mark");
     metadata_.set_rolled_back(true);
     StoreMetadata([](const absl::Status&) {});  // The mark can disappear, or become older than the history.
@@ -226,6 +227,7 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   if (const auto sequence = store_.GetIntactWriteSequence(id_)) reply.set_intact_write_sequence(*sequence);
   if (const std::optional<ReplayedWrites>& replayed = store_.GetReplayedWrites(id_))
     *reply.mutable_replayed_writes() = EncodeReplayedWrites(*replayed);
+  reply.set_has_server_mark(has_server_mark_);
   reply.set_is_written_since_mount(IsWrittenSinceMount());
   reply.set_was_in_sync(metadata_.has_last_in_sync_version() || IsInSync(metadata_.record(), id_));
   reply.set_rolled_back(metadata_.rolled_back());

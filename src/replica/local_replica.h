@@ -127,6 +127,7 @@ class LocalReplica {
   std::optional<std::string> durable_label_;  // Set while the label in `metadata_` is not stored.
   bool is_checked_;
   const uint64_t mount_write_sequence_;
+  bool has_server_mark_ = false;  // At the mount.
   bool is_open_ = false;
   bool is_storing_early_fence_ = false;
   // True if the record on the disk, and each that may still reach it, names only this replica.

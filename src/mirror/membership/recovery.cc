@@ -357,8 +357,18 @@ void Recovery::DecideInSyncSet() {
             ? "its ejection was prepared before the host stopped"
             : "it restarted together with the previous host, and may lack the last writes";
   }
+  if (!witness_record_ && std::has_single_bit(candidate_mask))
+    ReportMissingMarks(*context_.replicas.Select(candidate_mask).front());
   if (first_fence_time_) context_.attach.SetLag(context_.clock.GetTime() - *first_fence_time_);
   InitializeDataPath();
+}
+
+void Recovery::ReportMissingMarks(const Replica& replica) {
+  if (IsMountVerified(replica) || replica.open_state.reply().has_server_mark()) return;
+  context_.EmitEvent(
+      MirrorEvent::Kind::kUnverified, &replica,
+      "the host and this server both lost their marks, and no other replica is in sync; if the disk "
+      "was restored from a copy, it may lack the writes since its last heartbeat");
 }
 
 ReplicaMask Recovery::MergeRecentWrites(ReplicaMask preferred_mask, ReplicaMask candidate_mask) {

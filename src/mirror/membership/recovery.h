@@ -82,6 +82,8 @@ class Recovery {
   // True if `replica` must answer its outstanding writes before a record may name it.
   bool NeedsLaterMark(const Replica& replica) const;
   // Prepares the write sequence and the resync of every replica, so that guest requests can start.
+  // Emits an event if nothing but the controller's mark vouches for the only candidate `replica`.
+  void ReportMissingMarks(const Replica& replica);
   void InitializeDataPath();
   // Makes the kept replicas readable.
   void LoadIntentBitmaps();

@@ -75,6 +75,24 @@ def test_disk_copy_newer_than_the_last_heartbeat_is_not_served(start_cluster, se
         cluster.run("cluster", "kill", "host0")
 
 
+@pytest.mark.parametrize("server_fault, expected_servers", [("kill", []), ("power-loss", ["server0"])])
+def test_attach_reports_a_last_replica_without_marks(start_cluster, server_fault, expected_servers):
+    def list_event_servers(kind):
+        return [event["server"] for event in cluster.run_json("events") if event["kind"] == kind]
+
+    cluster, uri = start_volume(start_cluster, enable_power_loss=True)
+    cluster.run("cluster", "kill", "server1")
+    write_block(uri, NEW_DATA)
+    wait_until(lambda: list_event_servers("replica_ejected"), "etcd has the ejection")
+    cluster.run("cluster", "power-loss", "host0")
+    cluster.run("cluster", server_fault, "server0")
+    cluster.run("cluster", "up")
+    with connect_nbd(uri, timeout=30) as client:
+        assert client.pread(4 * KIB, 0) == NEW_DATA
+    wait_until(lambda: list_event_servers("replica_rejoined"), "the host's later events are stored")
+    check_promise(list_event_servers("replica_unverified") == expected_servers, "the events differ")
+
+
 @known_bug("a host and a server that are cut off together cannot learn of the takeover")
 def test_isolated_host_acknowledges_no_write_after_its_server_was_declared_lost(start_cluster):
     cluster, uri = start_volume(start_cluster, servers=3, hosts=2, enable_partitions=True)

@@ -15,8 +15,8 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // By MirrorEvent::Kind.
 constexpr std::array kEventBranchNames = {"world.serving",  "world.ejected",     "world.retired",
-                                          "world.rejoined", "world.rolled_back", "world.fenced",
-                                          "world.repaired", "world.unreadable"};
+                                          "world.rejoined", "world.rolled_back", "world.unverified",
+                                          "world.fenced",   "world.repaired",    "world.unreadable"};
 
 template <typename Node>
 Node& FindNode(std::deque<Node>& nodes, const std::string& name) {
