@@ -85,7 +85,8 @@ PLANTED_BUGS = {
         "base/write_mark.cc", "return IsSubset(mark, last_mark);", "return IsSubset({}, last_mark);"
     ),
     "no_reconciliation": Substitution(
-        "mirror/membership/recovery.cc", "context_.divergence.AddIntent(unreconciled_intent_);", "{}"
+        "mirror/membership/recovery.cc",
+        "context_.divergence.AddIntent(unreconciled_intent_, ambiguous_intent_);", "{}"
     ),
     "early_result_before_commit": Substitution(
         "mirror/mirror.cc",
