@@ -29,6 +29,7 @@ Counters ReadCounters(const FaultInjectingDisk& disk) {
 
 void PrefillVolumes(UringEventLoop& loop, BenchmarkLayout& layout, StoreBenchmarkConfig config) {
   config.is_sequential = true;
+  config.misalignment = 0;
   config.load = {
       .targets = config.load.targets, .rate = 0, .queue_depth = 4, .write_fraction = 1, .request_size = kMiB};
   LoadDriver(loop, layout, config).RunLoad(24h, config.volume_count * config.volume_size / kMiB);

@@ -32,6 +32,7 @@ class RequestSource {
       request.range.length = std::min(request.range.length, config_.volume_size - request.range.offset);
       sequential_offset_ += request.range.length;
     }
+    if (request.range.end() < config_.volume_size) request.range.offset += config_.misalignment;
     return request;
   }
 

@@ -41,6 +41,8 @@ void AddOptions(CLI::App& app, StoreBenchmarkConfig& config, const LayoutFactori
   AddSizeOption(app, "--request-size", load.request_size, 0, kMiB, "0 selects the reference mix");
   AddSizeOption(app, "--working-set", load.working_set_size, 0, kMaxVolumeSize,
                 "Mean bytes touched per volume");
+  AddSizeOption(app, "--misalignment", config.misalignment, 0, kBlockSize - kSectorSize,
+                "Added to each offset");
   app.add_flag("--sequential", config.is_sequential, "Use consecutive offsets");
   app.add_flag("--prefill", config.prefills_volumes, "First write every volume in full");
   app.add_flag("--burst", config.has_burst_latency,
@@ -74,9 +76,9 @@ int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactorie
   allocate.add_option("--disk", disk_name, "A stopped server's disk file in --directory")->required();
   allocate.add_option("--replica", replicas, "HEXADECIMAL_ID=BYTES of each replica on the disk");
   CLI11_PARSE(app, argument_count, arguments);
-  if (config.load.request_size % kSectorSize != 0 || config.volume_size % kMiB != 0) {
+  if ((config.load.request_size | config.misalignment) % kSectorSize != 0 || config.volume_size % kMiB != 0) {
     throw std::runtime_error(
-        "--request-size must be a multiple of 512, and --volume-size a multiple of 1 MiB");
+        "--request-size and --misalignment must be multiples of 512, and --volume-size a multiple of 1 MiB");
   }
   for (size_t index = 0; index < config.volume_count; ++index)
     config.load.targets.push_back({std::to_string(index)});

@@ -17,6 +17,7 @@ struct StoreBenchmarkConfig {
   std::string layout = "journal";
   // `queue_depth` counts over all volumes, and a `rate` of 0 selects a closed loop.
   LoadConfig load{.rate = 0, .queue_depth = 128, .zero_fraction = 0, .working_set_size = kMaxVolumeSize};
+  uint64_t misalignment = 0;  // Added to each offset.
   bool is_sequential = false;
   bool prefills_volumes = false;
   bool has_burst_latency = false;

@@ -3,12 +3,16 @@
 namespace sidewinder {
 namespace {
 
+void CopySectors(const CachedRun& source, const Buffer& destination) {
+  ForEachBitRun(source.sector_mask, kSectorSize, [&](ByteRange sectors) {
+    std::copy_n(source.data.data() + sectors.offset, sectors.length, destination.data() + sectors.offset);
+  });
+}
+
 CachedRun MergeSectors(const CachedRun& older, const CachedRun& newer) {
   CachedRun merged{older.offset, Buffer::CopyFrom(older.data.span()), older.sector_mask};
   merged.sector_mask |= newer.sector_mask;
-  ForEachBitRun(newer.sector_mask, kSectorSize, [&](ByteRange sectors) {
-    std::copy_n(newer.data.data() + sectors.offset, sectors.length, merged.data.data() + sectors.offset);
-  });
+  CopySectors(newer, merged.data);
   return merged;
 }
 
@@ -32,7 +36,10 @@ void CachedRuns::StoreSectors(ByteRange range, const Buffer& blocks) {
 }
 
 void CachedRuns::CompleteBlock(uint64_t offset, const Buffer& disk_block) {
-  StoreRun(MergeSectors({offset, disk_block}, GetBlock(offset)));
+  CachedRun& run = runs_[FindRun(offset) - runs_.begin()];
+  CopySectors(run, disk_block);
+  run = {offset, disk_block};
+  partial_mask_ &= ~GetRangeMask(run.range(), kBlockSize);
 }
 
 void CachedRuns::EraseRange(ByteRange range) {

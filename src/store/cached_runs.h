@@ -2,6 +2,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "base/buffer.h"
+#include "store/block_checksums.h"
 #include "store/ranges.h"
 
 namespace sidewinder {
@@ -11,8 +12,6 @@ inline constexpr uint64_t kBlockGroupSize = 64 * kBlockSize;
 
 // The data of consecutive blocks of a disk.
 struct CachedRun {
-  static constexpr uint8_t kAllSectors = 0xff;
-
   ByteRange range() const { return {offset, data.size()}; }
   bool IsPartial() const { return sector_mask != kAllSectors; }
   // Requires a block-aligned range that overlaps the run.
@@ -20,7 +19,7 @@ struct CachedRun {
 
   uint64_t offset = 0;
   Buffer data;
-  uint8_t sector_mask = kAllSectors;  // The sectors that supersede the disk's. A partial run is one block.
+  SectorMask sector_mask = kAllSectors;  // The sectors that supersede the disk's. A partial run is one block.
 };
 
 // The cached data of one block group. A write is one run, whatever its size. Ranges are disk ranges inside
@@ -32,11 +31,12 @@ class CachedRuns {
 
   // `blocks` starts with the blocks that `range` touches.
   void StoreSectors(ByteRange range, const Buffer& blocks);
-  // Takes the sectors that the cached block at `offset` lacks from `disk_block`.
+  // Replaces the partial block at `offset` with `disk_block`, after copying its sectors into that buffer.
   void CompleteBlock(uint64_t offset, const Buffer& disk_block);
   void EraseRange(ByteRange range);
 
-  // Requires that the block is cached.
+  // Both require that the block is cached.
+  SectorMask GetSectorMask(uint64_t offset) const { return FindRun(offset)->sector_mask; }
   CachedRun GetBlock(uint64_t offset) const { return FindRun(offset)->Intersect({offset, kBlockSize}); }
   // Calls `visit` with the part of each run that lies in `range`, in order of offset.
   template <typename Visitor>

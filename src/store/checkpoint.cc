@@ -1,8 +1,10 @@
 #include "store/checkpoint.h"
 
+#include "base/coverage.h"
 #include "base/status_macros.h"
 #include "fmt/core.h"
 #include "store/block_io.h"
+#include "store/partly_written_blocks.h"
 #include "store/ranges.h"
 #include "store/version_sums.h"
 
@@ -21,8 +23,8 @@ constexpr uint64_t kWriteSize = 32;
 constexpr uint64_t kRetainedBlockSize = kBlockSize + 160;
 constexpr uint64_t kMaxLogGeneration = uint64_t{1} << 48;  // Block numbers must not overflow.
 // The flushes and commits of a checkpoint, and their share of its progress.
-constexpr int kMaxRoundCount = 5;
-constexpr double kRoundShare = 0.2;
+constexpr int kMaxStepCount = 5;
+constexpr double kStepShare = 0.2;
 
 using EncodedRuns = google::protobuf::RepeatedField<uint32_t>;
 
@@ -203,17 +205,6 @@ void EncodeLogPosition(const StoreState& state, pb::Checkpoint& checkpoint) {
   checkpoint.set_page_version_limit(summary.version_limit);
 }
 
-// They may be newer than the checkpoint. Those writes are in the journal, so replay repeats them.
-void EncodeRetainedSectors(const WriteBackCache& cache, pb::Checkpoint& checkpoint) {
-  for (const uint64_t offset : cache.retained_offsets()) {
-    cache.ForEachCachedRange({offset, kBlockSize}, [&](ByteRange range, const uint8_t* data) {
-      pb::Checkpoint::Sectors& sectors = *checkpoint.add_retained_sectors();
-      sectors.set_offset(range.offset);
-      sectors.set_data(data, range.length);
-    });
-  }
-}
-
 pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& options) {
   pb::Checkpoint checkpoint;
   for (const WriteMark mark : state.mounts) *checkpoint.add_mounts() = EncodeMount(mark);
@@ -243,7 +234,8 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   return checkpoint;
 }
 
-// One checkpoint. The methods are its steps, in order. Volatile writes are repeated after a failed flush.
+// One checkpoint. The methods are its steps, in order. Those from StartRound to FinishRound repeat until the
+// drain has ended. Volatile writes are repeated after a failed flush.
 struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   CheckpointWriter(StoreState& state, const CheckpointOptions& options, Task on_durable)
       : state(state),
@@ -255,40 +247,91 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   }
 
   size_t CountUnwrittenBlocks() const {
-    return state.cache.GetUndrainedBlockCount() + 2 * state.checksums.GetAwaitedPageCount() +
+    const WriteBackCache::BlockCounts& counts = state.cache.GetBlockCounts();
+    return counts.undrained + counts.undrained_incomplete + 2 * state.checksums.GetAwaitedPageCount() +
            2 * table_pages.size() - std::min(table_write_count, 2 * table_pages.size());
   }
 
   double GetProgress() const {
     const double unwritten_fraction = std::min(1.0, CountUnwrittenBlocks() / (initial_block_count + 1.0));
-    return (1 - kRoundShare) * (1 - unwritten_fraction) + kRoundShare * finished_round_count / kMaxRoundCount;
+    return (1 - kStepShare) * (1 - unwritten_fraction) + kStepShare * finished_step_count / kMaxStepCount;
+  }
+
+  // Split blocks are listed when they are complete. The other blocks drain first, or a write could split one
+  // of them after the list is fixed.
+  void StartRound() {
+    auto seal_log = [self = shared_from_this()] {
+      self->state.checksums.SealLog([self] { self->ListPartlyWrittenBlocks(); });
+    };
+    state.cache.GetBlockCounts().undrained_split == 0 ? seal_log() : state.cache.AwaitDrain(seal_log);
+  }
+
+  // Runs at the seal, so each change so far is in the log, in the list, retained, or left for another round.
+  void ListPartlyWrittenBlocks() {
+    pb::Checkpoint& previous = state.last_checkpoint;
+    *previous.mutable_reserved_extent_runs() = checkpoint.reserved_extent_runs();
+    EncodeLogPosition(state, previous);
+    EncodeLogPosition(state, checkpoint);
+    EncodeRetainedSectors(state.cache, checkpoint);
+    state.has_retained_sectors |= !checkpoint.retained_sectors().empty();
+    size_t max_block_count = 0;
+    if (state.cache.GetBlockCounts().undrained_split > 0) {
+      max_block_count = std::min(GetSplitBlockCapacity(state.layout, checkpoint),
+                                 GetSplitBlockCapacity(state.layout, previous));
+    }
+    split_list = state.split_blocks.ListHeldBlocks(max_block_count);
+    WriteChecksums();
   }
 
   void WriteChecksums() {
+    state.cache.RecordCheckpointStep();
     state.checksums.WriteLog([self = shared_from_this()] { self->FlushData(); });
   }
 
   void FlushData() {
+    state.cache.RecordCheckpointStep();
     state.cache.FlushDisk([self = shared_from_this()](FlushResult result) {
       result == FlushResult::kDurable ? self->CommitChecksums() : self->WriteChecksums();
     });
   }
 
-  // Replay trusts that a unit which the table calls valid has its checksums, so the previous checkpoint must
-  // refer to them before the table changes.
+  bool NeedsAnotherRound() const { return !split_list.is_complete || !state.cache.HasFlushedDrain(); }
+
+  // The previous checkpoint must list the split blocks before they are written. It must also refer to the
+  // log before the table changes, since replay trusts that a valid unit has its checksums.
   void CommitChecksums() {
-    finished_round_count = 1;
-    EncodeLogPosition(state, checkpoint);
-    EncodeRetainedSectors(state.cache, checkpoint);
-    if (table_pages.empty()) return CommitBothSlots();
-    pb::Checkpoint& previous = state.last_checkpoint;
-    *previous.mutable_reserved_extent_runs() = checkpoint.reserved_extent_runs();
-    EncodeLogPosition(state, previous);
-    CommitCheckpoint(state, [self = shared_from_this()] { self->WriteTablePages(); });
+    finished_step_count = std::max(finished_step_count, 1);
+    EncodeSplitBlocks(state.layout, split_list.blocks, checkpoint);
+    const bool is_drained = split_list.blocks.empty() && !NeedsAnotherRound();
+    if (is_drained && table_pages.empty()) return CommitBothSlots();
+    EncodeSplitBlocks(state.layout, split_list.blocks, state.last_checkpoint);
+    CommitCheckpoint(state, [self = shared_from_this(), is_drained] {
+      self->finished_step_count = 2;
+      is_drained ? self->WriteTablePages() : self->WriteSplitBlocks();
+    });
+  }
+
+  void WriteSplitBlocks() {
+    for (auto block = split_list.blocks.rbegin(); block != split_list.blocks.rend(); ++block)
+      state.cache.ReleaseBlock(block->offset);
+    FlushSplitBlocks();
+  }
+
+  void FlushSplitBlocks() {
+    state.cache.FlushDisk([self = shared_from_this()](FlushResult result) {
+      result == FlushResult::kDurable ? self->FinishRound() : self->FlushSplitBlocks();
+    });
+  }
+
+  void FinishRound() {
+    state.cache.HoldReleasedBlocks();
+    if (!NeedsAnotherRound()) return table_pages.empty() ? CommitBothSlots() : WriteTablePages();
+    CountRareBranch("store.split_list_repeated");
+    // The next seal may overwrite log blocks that only the other slot refers to.
+    CommitCheckpoint(state, [self = shared_from_this()] { self->StartRound(); });
   }
 
   void WriteTablePages() {
-    finished_round_count = 2;
     std::vector<uint32_t> page_indexes;
     for (const EncodedPage& page : table_pages) page_indexes.push_back(page.index);
     auto get_page = [this](size_t index) {
@@ -307,11 +350,12 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
 
   // If one slot is damaged later, the other must not lead to journal segments that have been reused.
   void CommitBothSlots() {
-    finished_round_count = 3;
+    finished_step_count = 3;
     checkpoint.set_checkpoint_number(state.last_checkpoint.checkpoint_number());
     state.last_checkpoint = std::move(checkpoint);
+    state.has_retained_sectors = !state.last_checkpoint.retained_sectors().empty();
     CommitCheckpoint(state, [self = shared_from_this()] {
-      self->finished_round_count = 4;
+      self->finished_step_count = 4;
       CommitCheckpoint(self->state, std::move(self->on_durable));
     });
   }
@@ -320,9 +364,10 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   pb::Checkpoint checkpoint;
   const std::vector<EncodedPage> table_pages;
   Task on_durable;
+  SplitBlockList split_list;  // Of the present round.
   size_t initial_block_count = 0;
   size_t table_write_count = 0;
-  int finished_round_count = 0;
+  int finished_step_count = 0;
 };
 
 }  // namespace
@@ -331,7 +376,7 @@ CheckpointProgress WriteCheckpoint(StoreState& state, CheckpointOptions options,
   const auto writer = std::make_shared<CheckpointWriter>(state, options, std::move(on_durable));
   state.cache.StartDrain(options.write_back_concurrency);
   state.cache.StartWriteBack();
-  state.checksums.SealLog([writer] { writer->WriteChecksums(); });
+  writer->StartRound();
   writer->initial_block_count = writer->CountUnwrittenBlocks();
   return [writer] { return writer->GetProgress(); };
 }
@@ -339,6 +384,7 @@ CheckpointProgress WriteCheckpoint(StoreState& state, CheckpointOptions options,
 void CommitCheckpoint(StoreState& state, Task on_durable) {
   pb::Checkpoint& checkpoint = state.last_checkpoint;
   checkpoint.set_checkpoint_number(checkpoint.checkpoint_number() + 1);
+  state.cache.RecordCheckpointStep();
   auto finish = [&state, on_durable = std::move(on_durable)]() mutable {
     if (!state.last_checkpoint.reserved_extent_runs().empty())
       state.device.remap_table().AddSpareBlocks(state.area);
@@ -392,23 +438,6 @@ VersionTableSummary DecodeVersionSummary(const pb::Checkpoint& checkpoint) {
   return {checkpoint.version_table_block_count(),
           {checkpoint.version_table_sums().begin(), checkpoint.version_table_sums().end()},
           checkpoint.page_version_limit()};
-}
-
-absl::Status LoadRetainedSectors(StoreState& state) {
-  for (const pb::Checkpoint::Sectors& sectors : state.last_checkpoint.retained_sectors()) {
-    const ByteRange range{sectors.offset(), sectors.data().size()};
-    if (range.length == 0 || !range.IsAligned(kSectorSize) ||
-        !range.FitsIn(state.layout.GetExtentOffset(state.layout.extent_count)) ||
-        range.offset % kBlockSize + range.length > kBlockSize) {
-      return absl::DataLossError(fmt::format(
-          "the checkpoint's retained sectors are invalid: offset={} length={}", range.offset, range.length));
-    }
-    if (state.extents.FindOwner(range.offset) == 0) continue;
-    const Buffer block = Buffer::AllocateZeroed(kBlockSize);
-    std::ranges::copy(sectors.data(), block.data() + range.offset % kBlockSize);
-    state.cache.InsertData(range, block);
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace sidewinder

@@ -26,7 +26,5 @@ absl::Status LoadCheckpoint(StoreState& state);
 ChecksumLogPosition DecodeLogPosition(const StoreState& state);
 std::vector<uint64_t> DecodeTableVersionSums(const pb::Checkpoint& checkpoint);
 VersionTableSummary DecodeVersionSummary(const pb::Checkpoint& checkpoint);
-// Inserts the retained sectors of `state.last_checkpoint` into the cache. Requires the extent table.
-absl::Status LoadRetainedSectors(StoreState& state);
 
 }  // namespace sidewinder

@@ -24,8 +24,7 @@ void ForEachSectorChecksum(std::span<const uint8_t> sectors, Visitor visit) {
     const size_t prefetch_end = std::min(offset + kPrefetchDistance, sectors.size());
     for (; prefetched_size < prefetch_end; prefetched_size += kCacheLineSize)
       __builtin_prefetch(&sectors[prefetched_size]);
-    const auto hash = static_cast<SectorChecksum>(XXH3_64bits(&sectors[offset], kSectorSize));
-    visit(offset / kSectorSize, std::max(hash, kMinSectorChecksum));
+    visit(offset / kSectorSize, ComputeSectorChecksum(sectors.subspan(offset, kSectorSize)));
   }
 }
 
@@ -41,6 +40,10 @@ void StoreChecksum(std::span<uint8_t> structure, uint64_t seed) {
 
 bool HasValidChecksum(std::span<const uint8_t> structure, uint64_t seed) {
   return LoadValue<uint64_t>(structure, 0) == ComputeChecksum(structure.subspan(kChecksumSize), seed);
+}
+
+SectorChecksum ComputeSectorChecksum(std::span<const uint8_t> sector) {
+  return std::max(static_cast<SectorChecksum>(XXH3_64bits(sector.data(), kSectorSize)), kMinSectorChecksum);
 }
 
 SectorChecksums ComputeSectorChecksums(std::span<const uint8_t> sectors) {

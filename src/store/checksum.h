@@ -25,6 +25,7 @@ using SectorChecksum = uint32_t;
 using SectorChecksums = absl::InlinedVector<SectorChecksum, 8>;
 inline constexpr SectorChecksum kUnknownChecksum = 0;
 
+SectorChecksum ComputeSectorChecksum(std::span<const uint8_t> sector);
 SectorChecksums ComputeSectorChecksums(std::span<const uint8_t> sectors);
 // Calls `visit` with each of the first `checksums.size()` sectors that does not have its checksum. The
 // comparison leaves out `ignored_bits`.

@@ -5,7 +5,10 @@
 namespace sidewinder {
 namespace {
 
-constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
+void CopyChangedChecksums(const BlockChecksums& changes, SectorChecksum* output) {
+  for (size_t index = 0; index < kSectorsPerBlock; ++index)
+    output[index] = changes[index] == kUnknownChecksum ? output[index] : changes[index];
+}
 
 }  // namespace
 
@@ -13,7 +16,7 @@ void ChecksumChanges::SetChecksums(uint64_t page_index, size_t first,
                                    std::span<const SectorChecksum> checksums) {
   Page& page = pages_[page_index];
   const size_t first_block = first / kSectorsPerBlock;
-  const size_t first_position = (page.changed_blocks << (page.changed_blocks.size() - first_block)).count();
+  const size_t first_position = page.GetPosition(first_block);
   block_capacity_ -= page.blocks.capacity();
   for (size_t block = first_block; block * kSectorsPerBlock < first + checksums.size(); ++block) {
     if (page.changed_blocks[block]) continue;
@@ -31,10 +34,15 @@ void ChecksumChanges::ApplyChanges(uint64_t page_index, PageChecksums& page) con
   size_t block = 0;
   for (const BlockChecksums& checksums : entry->second.blocks) {
     while (!entry->second.changed_blocks[block]) ++block;
-    SectorChecksum* output = &page[kSectorsPerBlock * block++];
-    for (size_t index = 0; index < kSectorsPerBlock; ++index)
-      output[index] = checksums[index] == kUnknownChecksum ? output[index] : checksums[index];
+    CopyChangedChecksums(checksums, &page[kSectorsPerBlock * block++]);
   }
+}
+
+void ChecksumChanges::ApplyBlockChanges(uint64_t page_index, size_t block_index,
+                                        BlockChecksums& block) const {
+  const auto entry = pages_.find(page_index);
+  if (entry == pages_.end() || !entry->second.changed_blocks[block_index]) return;
+  CopyChangedChecksums(entry->second.blocks[entry->second.GetPosition(block_index)], block.data());
 }
 
 std::vector<uint64_t> ChecksumChanges::ListPageIndexes() const {

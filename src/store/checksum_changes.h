@@ -4,7 +4,7 @@
 #include <bitset>
 
 #include "absl/container/flat_hash_map.h"
-#include "store/checksum.h"
+#include "store/block_checksums.h"
 #include "store/layout.h"
 
 namespace sidewinder {
@@ -19,6 +19,8 @@ class ChecksumChanges {
   void SetChecksums(uint64_t page_index, size_t first, std::span<const SectorChecksum> checksums);
   // Overwrites the elements of `page` that have changed.
   void ApplyChanges(uint64_t page_index, PageChecksums& page) const;
+  // Likewise for the block with `block_index` in the page.
+  void ApplyBlockChanges(uint64_t page_index, size_t block_index, BlockChecksums& block) const;
 
   bool HasPage(uint64_t page_index) const { return pages_.contains(page_index); }
   std::vector<uint64_t> ListPageIndexes() const;  // Sorted.
@@ -26,8 +28,12 @@ class ChecksumChanges {
   uint64_t GetMemorySize() const;
 
  private:
-  using BlockChecksums = std::array<SectorChecksum, kBlockSize / kSectorSize>;
   struct Page {
+    // The index in `blocks` at which the block with `block_index` belongs.
+    size_t GetPosition(size_t block_index) const {
+      return (changed_blocks << (changed_blocks.size() - block_index)).count();
+    }
+
     std::bitset<kDataSizePerChecksumPage / kBlockSize> changed_blocks;
     absl::InlinedVector<BlockChecksums, 1> blocks;  // One per set bit, in order.
   };

@@ -7,8 +7,6 @@ namespace sidewinder {
 // The number of the pass that wrote a page of the checksum table, or 0 if no pass of format 4 has.
 using PageVersion = uint32_t;
 
-// In a stored page, this bit of each checksum belongs to the version of the sector that holds it.
-inline constexpr SectorChecksum kVersionBit = 1;
 inline constexpr size_t kChecksumsPerSector = kSectorSize / sizeof(SectorChecksum);
 
 // A page that moved to a spare block while it was unreadable still depends on its original block.

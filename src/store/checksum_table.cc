@@ -28,10 +28,10 @@ SectorChecksum ChooseKnownChecksum(SectorChecksum preferred, SectorChecksum fall
 }
 
 // Calls `visit` with the first index and the elements of each run without kUnknownChecksum.
-void ForEachKnownRun(const PageChecksums& checksums,
+void ForEachKnownRun(std::span<const SectorChecksum> checksums,
                      absl::FunctionRef<void(size_t, std::span<const SectorChecksum>)> visit) {
   for (size_t first = 0; first < checksums.size();) {
-    const std::span<const SectorChecksum> rest = std::span(checksums).subspan(first);
+    const std::span<const SectorChecksum> rest = checksums.subspan(first);
     const size_t count = std::ranges::find(rest, kUnknownChecksum) - rest.begin();
     if (count > 0) visit(first, rest.first(count));
     first += count + 1;
@@ -188,10 +188,9 @@ void ChecksumTable::RepairStoredPage(const Page& page, const Buffer& bytes) {
   ApplyAllChanges(page.index, checksums);
   const PageChecksums& cached = page.GetChecksums();
   for (size_t index = 0; index < cached.size(); ++index)
-    checksums[index] =
-        ((checksums[index] ^ cached[index]) & ~kVersionBit) == 0 ? kUnknownChecksum : cached[index];
+    checksums[index] = AreChecksumsEqual(checksums[index], cached[index]) ? kUnknownChecksum : cached[index];
   if (checksums == PageChecksums{}) return;
-  SetKnownChecksums(page.index, checksums);
+  SetKnownChecksums(GetSectorOffset(page.index, 0), checksums);
   on_changed_();
 }
 
@@ -226,10 +225,23 @@ void ChecksumTable::CopyKnownChecksums(uint64_t page_index, PageChecksums& check
   std::ranges::transform(page->second->GetChecksums(), checksums, checksums.begin(), ChooseKnownChecksum);
 }
 
-void ChecksumTable::SetKnownChecksums(uint64_t page_index, const PageChecksums& checksums) {
+void ChecksumTable::SetKnownChecksums(uint64_t offset, std::span<const SectorChecksum> checksums) {
   ForEachKnownRun(checksums, [&](size_t first, std::span<const SectorChecksum> run) {
-    SetChecksums(GetSectorOffset(page_index, first), run);
+    SetChecksums(offset + first * kSectorSize, run);
   });
+}
+
+BlockChecksums ChecksumTable::GetKnownChecksums(uint64_t offset) const {
+  BlockChecksums checksums{};
+  ForEachPagePart({offset, kBlockSize}, [&](uint64_t page_index, size_t first, size_t count) {
+    if (const auto page = pages_.find(page_index); page == pages_.end()) {
+      for (const ChecksumChanges* changes : {&writing_changes_, &changes_})
+        changes->ApplyBlockChanges(page_index, first / kSectorsPerBlock, checksums);
+    } else if (!page->second->bytes.empty()) {
+      std::copy_n(page->second->GetChecksums().begin() + first, count, checksums.begin());
+    }
+  });
+  return checksums;
 }
 
 bool ChecksumTable::IsFull() const {
@@ -363,7 +375,7 @@ void ChecksumTable::FinishPass() {
   for (const auto& [page_index, is_unreadable] : retained_pages) {
     PageChecksums checksums{};
     ApplyAllChanges(page_index, checksums);
-    SetKnownChecksums(page_index, checksums);
+    SetKnownChecksums(GetSectorOffset(page_index, 0), checksums);
     for (size_t index = 0; index < checksums.size(); ++index) {
       if ((checksums[index] == kUnknownChecksum) == is_unreadable)
         AppendRange(suspect_ranges_, {GetSectorOffset(page_index, index), kSectorSize});

@@ -45,8 +45,12 @@ class ChecksumTable {
   // For mounting. Reports whether the log is complete.
   void LoadLog(const ChecksumLogPosition& position, absl::AnyInvocable<void(bool)> callback);
 
-  // Starts no I/O.
+  // None of these three starts I/O.
   void SetChecksums(uint64_t offset, std::span<const SectorChecksum> checksums);
+  // Skips the elements that are kUnknownChecksum.
+  void SetKnownChecksums(uint64_t offset, std::span<const SectorChecksum> checksums);
+  // Returns the checksums of the block at `offset` that are in memory, and kUnknownChecksum for the others.
+  BlockChecksums GetKnownChecksums(uint64_t offset) const;
 
   // Keeps the pages of `range` in memory until UnpinRange. Calls `load_page` with the index of each one that
   // needs LoadPage first, or of all if `reloads_pages` is set.
@@ -105,8 +109,6 @@ class ChecksumTable {
   // Overwrites the elements of `checksums` that are known without reading the page.
   void CopyKnownChecksums(uint64_t page_index, PageChecksums& checksums) const;
   void ApplyAllChanges(uint64_t page_index, PageChecksums& checksums) const;
-  // Passes the elements other than kUnknownChecksum to SetChecksums.
-  void SetKnownChecksums(uint64_t page_index, const PageChecksums& checksums);
   // An unreadable page counts as outdated.
   DecodedPage DecodeStoredPage(uint64_t page_index, PageVersion min_version, std::span<uint8_t> bytes) const;
   // May keep and change `bytes`, which are decoded.

@@ -58,6 +58,10 @@ class ExtentMap {
   void SetValidUnits(ExtentIndex extent, uint64_t valid_units);
 
   bool IsProtected(ExtentIndex extent) const { return table_.GetEntry(extent).is_protected; }
+  // Requires that the extent at `disk_offset` is or has been mapped.
+  bool IsOffsetProtected(uint64_t disk_offset) const {
+    return IsProtected((disk_offset - layout_.GetExtentOffset(0)) / layout_.extent_size);
+  }
   void SetProtected(ExtentIndex extent, bool is_protected);
   // Records that `units` of an unprotected extent have checksums, and protects it once all valid units do.
   void AddChecksummedUnits(ExtentIndex extent, uint64_t units);

@@ -45,6 +45,16 @@ JournalEntry ResolveExtent(const StoreState& state, JournalEntry entry) {
   return entry;
 }
 
+// A direct write of format 1 has no checksums. Its extent must be unprotected for the earlier records too,
+// whose effect would otherwise depend on the checksum table.
+absl::btree_set<ExtentIndex> ListUnprotectedExtents(const std::vector<JournalEntry>& entries) {
+  absl::btree_set<ExtentIndex> extents;
+  for (const JournalEntry& entry : entries) {
+    if (entry.record.HasExtent() && entry.checksums.empty()) extents.insert(entry.record.extent);
+  }
+  return extents;
+}
+
 }  // namespace
 
 ReplayedWrites ReplayedWrites::SelectLatestWrites(size_t max_write_count) const {
@@ -97,6 +107,7 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
   for (const auto& [replica_number, replica] : state.replicas)
     replayed_writes[replica_number] =
         replica.replayed_writes.value_or(ReplayedWrites{replica.last_write_sequence});
+  const absl::btree_set<ExtentIndex> unprotected_extents = ListUnprotectedExtents(entries_);
   DurableRecordSet durable_records(applied_sequence_);
   for (const JournalEntry& stored_entry : entries_) {
     const JournalEntry entry = ResolveExtent(state, stored_entry);
@@ -113,6 +124,7 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     if (has_replica && record.HasExtent()) {
       SW_RETURN_IF_ERROR(
           state.extents.ClaimExtent(record.replica_number, record.range.offset, record.extent));
+      if (unprotected_extents.contains(record.extent)) state.extents.SetProtected(record.extent, false);
     }
     ApplyEntry(state, entry);
     durable_records.AddRecord(record.sequence);

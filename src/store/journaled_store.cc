@@ -366,7 +366,7 @@ bool JournaledStore::LacksExtents(const Request& request) {
   uint32_t free_count = allocator.GetFreeCount();
   if (request.type != RecordType::kWrite || free_count > kMaxTransferSize / kMinExtentSize) return false;
   // A mount would load the retained sectors of an extent's previous owner.
-  if (state_->last_checkpoint.retained_sectors().empty()) free_count += allocator.GetReusableCount();
+  if (!state_->has_retained_sectors) free_count += allocator.GetReusableCount();
   const ReplicaHandle* handle = FindUsableHandle(request.replica_id);
   return handle != nullptr &&
          CountMissingExtents(*state_, handle->replica_number, request.range) > free_count;

@@ -8,6 +8,7 @@
 #include "store/checksum.h"
 #include "store/journal_replay.h"
 #include "store/journaled_store.h"
+#include "store/partly_written_blocks.h"
 #include "store/run_concurrently.h"
 
 namespace sidewinder {
@@ -134,7 +135,7 @@ class Mount {
         return absl::DataLossError(fmt::format("the reserved extent={} belongs to a replica", extent));
       extents.allocator().ClaimExtent(extent);
     }
-    return LoadRetainedSectors(*state_);
+    return ValidatePartlyWrittenBlocks(*state_);
   }
 
   // Tells the device which of them are still unreadable, so that it verifies a write that replay completes.
@@ -151,6 +152,7 @@ class Mount {
     if (state_->mounts.empty()) return UpgradeSuperblock();  // A new store has neither log nor journal.
     state_->checksums.LoadLog(DecodeLogPosition(*state_), [this](bool is_complete) {
       has_lost_writes_ |= !is_complete;
+      LoadPartlyWrittenBlocks(*state_);
       ReadVersionTable();
     });
   }

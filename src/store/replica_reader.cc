@@ -66,7 +66,6 @@ void ReplicaReader::HandleApplied(const Mutation& mutation) {
   }
 }
 
-// The cache alone does not decide: a block that is discarded during its write-back stays until a flush.
 void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent) {
   const StoreLayout& layout = state_.layout;
   const uint64_t valid_units =

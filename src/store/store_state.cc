@@ -10,12 +10,7 @@ constexpr size_t kExtentsPerReleaseStep = 2048;
 static_assert(kBlockGroupSize % kMinExtentSize == 0, "a journal record must lie in one block group");
 
 void StoreZeroes(StoreState& state, ByteRange range, ExtentIndex extent) {
-  static const SectorChecksum zero_checksum =
-      ComputeSectorChecksums(std::array<uint8_t, kSectorSize>{}).front();
-  const uint64_t offset = state.layout.GetDiskOffset(extent, range.offset);
-  state.cache.InsertZeroes({offset, range.length});
-  if (state.area.IsAllocated())
-    state.checksums.SetChecksums(offset, SectorChecksums(range.length / kSectorSize, zero_checksum));
+  state.split_blocks.WriteZeroes({state.layout.GetDiskOffset(extent, range.offset), range.length});
 }
 
 // The parts of the first and the last unit that a first write leaves out must not show the extent's old data.
@@ -32,18 +27,14 @@ void ApplyWrite(StoreState& state, const JournalEntry& entry) {
   const ByteRange disk_range = record.GetDiskRange(state.layout);
   if (record.type == RecordType::kRelocation) {
     const ExtentIndex replaced_extent = state.extents.SwitchToReplacement(record.extent);
-    state.cache.DiscardRange(state.layout.GetExtentRange(replaced_extent));
+    state.split_blocks.DiscardRange(state.layout.GetExtentRange(replaced_extent));
   }
   if (record.type == RecordType::kDirectWrite || record.type == RecordType::kRelocation) {
-    state.cache.DiscardRange(disk_range);
+    state.split_blocks.DiscardRange(disk_range);
+    if (state.area.IsAllocated()) state.checksums.SetChecksums(disk_range.offset, entry.checksums);
   } else {
     ZeroUnitRemainders(state, record.range, record.extent);
-    state.cache.InsertData(disk_range, entry.payload);
-  }
-  if (entry.checksums.empty()) {
-    state.extents.SetProtected(record.extent, false);
-  } else if (state.area.IsAllocated()) {
-    state.checksums.SetChecksums(disk_range.offset, entry.checksums);
+    state.split_blocks.WriteSectors(disk_range, entry.payload, entry.checksums);
   }
   const uint64_t written_units = GetRangeMask(record.range, state.layout.GetUnitSize());
   state.extents.SetValidUnits(record.extent, state.extents.GetValidUnits(record.extent) | written_units);
@@ -59,7 +50,7 @@ void ZeroExtentPart(StoreState& state, ByteRange range, ExtentIndex extent) {
     StoreZeroes(state, remainder, extent);
   });
   if (units.length == 0) return;
-  state.cache.DiscardRange({state.layout.GetDiskOffset(extent, units.offset), units.length});
+  state.split_blocks.DiscardRange({state.layout.GetDiskOffset(extent, units.offset), units.length});
   state.extents.SetValidUnits(extent, valid_units & ~GetRangeMask(units, unit_size));
 }
 
@@ -86,11 +77,11 @@ StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_super
     : superblock(std::move(decoded_superblock)),
       device(raw_disk, superblock.checksum_seed),
       disk(loop, device),
-      cache(disk, device, std::min(kMaxCacheSize, layout.GetJournalSize() / 2),
-            layout.GetMaxRetainedBlockCount()),
+      cache(disk, std::min(kMaxCacheSize, layout.GetJournalSize() / 2), layout.GetMaxRetainedBlockCount()),
       area(layout),
       extents(layout, area, superblock.checksum_seed),
-      checksums(disk, device, cache, layout, area, extents, superblock.checksum_seed) {}
+      checksums(disk, device, cache, layout, area, extents, superblock.checksum_seed),
+      split_blocks(disk, device, cache, checksums, area, extents) {}
 
 bool AllocateReservedArea(StoreState& state) {
   ExtentAllocator& allocator = state.extents.allocator();

@@ -9,7 +9,7 @@
 #include "store/intent_map.h"
 #include "store/journal_format.h"
 #include "store/metadata_format.h"
-#include "store/write_back_cache.h"
+#include "store/split_blocks.h"
 
 namespace sidewinder {
 
@@ -37,11 +37,13 @@ struct StoreState {
   ReservedArea area;
   ExtentMap extents;
   ChecksumTable checksums;
+  SplitBlocks split_blocks;  // Every change of `cache` goes through it.
   std::map<ReplicaNumber, StoredReplica> replicas;
   ReplicaNumber last_replica_number = 0;
   std::vector<ReplicaNumber> deleted_replicas;  // They still have extents. A mount releases those too.
 
   pb::Checkpoint last_checkpoint;
+  bool has_retained_sectors = false;  // In `last_checkpoint`, or in the one being written.
   uint64_t journal_seed = 0;
   absl::Status read_only_error;  // Not OK if the mount is read-only.
   ReplicaSizeDecoder decode_replica_size;

@@ -4,8 +4,6 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
-#include "fmt/core.h"
-#include "store/spare_exhaustion.h"
 
 namespace sidewinder {
 namespace {
@@ -14,17 +12,19 @@ namespace {
 constexpr size_t kStartDivisor = 32;
 // Written blocks of this fraction of the capacity start a flush.
 constexpr size_t kFlushDivisor = 32;
+// Split blocks wait for checkpoints, so those up to this fraction of the capacity are no backlog.
+constexpr size_t kSplitDivisor = 4;
+// See RecordCheckpointStep: the fraction of the capacity for one step, and the most steps.
+constexpr size_t kStepDivisor = 64;
+constexpr size_t kMaxExtraStepCount = 8;
 constexpr size_t kBaseConcurrency = 4;
 constexpr size_t kMaxIdleConcurrency = 64;
 // Write-back runs at its maximum from here on. The rest of the capacity absorbs delays.
 constexpr double kUrgentFillRatio = 0.25;
 constexpr size_t kMaxRetriedBlockCount = 64;
-constexpr uint64_t kZeroBufferSize = 32 * kKiB;
-
-const Buffer& GetZeroBuffer() {
-  static thread_local const Buffer zero_buffer = Buffer::AllocateZeroed(kZeroBufferSize);
-  return zero_buffer;
-}
+// One read completes the partial blocks among this many adjacent dirty ones, such as both ends of a
+// misaligned write.
+constexpr int kMaxCompletionBlockCount = 9;
 
 uint64_t GetGroupOffset(uint64_t offset) { return AlignDown(offset, kBlockGroupSize); }
 size_t GetSectorIndex(uint64_t offset) { return offset % kBlockGroupSize / kSectorSize; }
@@ -38,12 +38,19 @@ void EraseBlocks(CachedRuns& runs, uint64_t group_offset, uint64_t mask) {
 
 }  // namespace
 
-WriteBackCache::WriteBackCache(RetryingDisk& disk, BadBlockDisk& device, uint64_t capacity_bytes,
-                               size_t max_retained_count)
+WriteBackCache::WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes, size_t max_retained_count)
     : disk_(disk),
-      device_(device),
       capacity_block_count_(capacity_bytes / kBlockSize),
       max_retained_count_(max_retained_count) {}
+
+uint64_t WriteBackCache::Group::GetHeldMask() const {
+  if (split_mask == 0) return 0;
+  const uint64_t complete_mask = dirty_mask & ~runs.partial_mask();
+  if (released_mask != 0) return complete_mask & split_mask & ~(released_mask & undrained_dirty_mask);
+  // An undrained block may wait only for a split block that the same checkpoint releases.
+  if ((split_mask & undrained_dirty_mask) != 0) return complete_mask;
+  return (split_mask & ~unreadable_mask) == 0 ? 0 : complete_mask & ~undrained_dirty_mask;
+}
 
 template <typename Update>
 void WriteBackCache::UpdateGroup(uint64_t offset, Update update) {
@@ -51,6 +58,7 @@ void WriteBackCache::UpdateGroup(uint64_t offset, Update update) {
   Group& group = position->second;
   AddToCounts(group, -1);
   update(group);
+  group.split_mask &= group.dirty_mask;
   group.unreadable_mask &= group.GetIncompleteMask();
   group.undrained_dirty_mask &= group.dirty_mask & ~group.unreadable_mask;
   group.undrained_busy_mask &= group.busy_mask;
@@ -60,15 +68,25 @@ void WriteBackCache::UpdateGroup(uint64_t offset, Update update) {
   if (group.GetReadyMask() != 0) {
     ++group.queue_entry_count;
     queue_.push_back({position->first});
-  } else if ((group.runs.cached_mask() | group.locked_mask) == 0) {
+  } else if (group.GetUsedMask() == 0) {
     groups_.erase(position);
   }
 }
 
 void WriteBackCache::AddToCounts(const Group& group, int sign) {
-  unwritten_block_count_ += sign * std::popcount(group.GetUnwrittenMask());
-  written_block_count_ += sign * std::popcount(group.GetWrittenMask());
-  undrained_block_count_ += sign * std::popcount(group.GetUndrainedMask());
+  const auto add = [sign](size_t& count, uint64_t mask) {
+    if (mask != 0) count += sign * std::popcount(mask);
+  };
+  add(counts_.unwritten, group.GetUnwrittenMask());
+  add(counts_.written, group.GetWrittenMask());
+  const uint64_t held_mask = group.GetHeldMask();
+  add(counts_.held, held_mask);
+  add(counts_.split_or_held, group.split_mask | held_mask);
+  if (group.GetUndrainedMask() == 0) return;
+  add(counts_.undrained, group.GetUndrainedMask());
+  add(counts_.drainable, (group.undrained_dirty_mask & ~held_mask) | group.undrained_busy_mask);
+  add(counts_.undrained_split, group.undrained_dirty_mask & group.split_mask);
+  add(counts_.undrained_incomplete, group.undrained_dirty_mask & group.GetIncompleteMask());
 }
 
 void WriteBackCache::PrioritizeUndrained(Group& group, uint64_t offset, uint64_t mask) {
@@ -77,18 +95,15 @@ void WriteBackCache::PrioritizeUndrained(Group& group, uint64_t offset, uint64_t
   queue_.push_front({GetGroupOffset(offset), mask});
 }
 
-void WriteBackCache::InsertData(ByteRange range, const Buffer& blocks) {
+void WriteBackCache::InsertData(ByteRange range, const Buffer& blocks, uint64_t split_mask) {
   UpdateGroup(range.offset, [&](Group& group) {
     group.runs.StoreSectors(range, blocks);
     group.dirty_mask |= GetBlockMask(range);
+    group.split_mask = (group.split_mask & ~GetBlockMask(range)) | split_mask;
     if (group.unverified_sectors.none()) return;
     for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize)
       group.unverified_sectors[GetSectorIndex(offset)] = false;
   });
-}
-
-void WriteBackCache::InsertZeroes(ByteRange range) {
-  ForEachPart(range, kZeroBufferSize, [&](ByteRange part) { InsertData(part, GetZeroBuffer()); });
 }
 
 void WriteBackCache::DiscardRange(ByteRange range) {
@@ -97,7 +112,7 @@ void WriteBackCache::DiscardRange(ByteRange range) {
     if (!groups_.contains(GetGroupOffset(part.offset))) return;
     UpdateGroup(part.offset, [&](Group& group) {
       group.dirty_mask &= ~GetBlockMask(part);
-      EraseBlocks(group.runs, GetGroupOffset(part.offset), GetBlockMask(part) & ~group.busy_mask);
+      group.runs.EraseRange(part);
     });
   });
 }
@@ -129,7 +144,7 @@ bool WriteBackCache::IsRangeIdle(ByteRange range) const {
   ForEachPart(range, kBlockGroupSize, [&](ByteRange part) {
     const auto group = groups_.find(GetGroupOffset(part.offset));
     if (group == groups_.end()) return;
-    used_mask |= (group->second.runs.cached_mask() | group->second.locked_mask) & GetBlockMask(part);
+    used_mask |= group->second.GetUsedMask() & GetBlockMask(part);
   });
   return used_mask == 0;
 }
@@ -151,91 +166,134 @@ void WriteBackCache::UnlockRange(ByteRange range) {
   StartWriteBack();
 }
 
+void WriteBackCache::RecordCheckpointStep() {
+  if (counts_.held == 0 || !IsFull()) return;
+  const size_t step_block_count = capacity_block_count_ / kStepDivisor;
+  extra_block_count_ = std::min(extra_block_count_ + step_block_count, kMaxExtraStepCount * step_block_count);
+}
+
 size_t WriteBackCache::GetMaxConcurrency() const {
   return kMaxIdleConcurrency + 2 * client_.count_outstanding_writes();
 }
 
 size_t WriteBackCache::GetConcurrency() const {
-  const double fill_ratio = std::max(static_cast<double>(unwritten_block_count_) / capacity_block_count_,
-                                     client_.get_journal_fill_ratio());
+  const size_t backlog =
+      counts_.unwritten - std::min(counts_.split_or_held, capacity_block_count_ / kSplitDivisor);
+  const double fill_ratio =
+      std::max(static_cast<double>(backlog) / capacity_block_count_, client_.get_journal_fill_ratio());
   const double urgency = std::min(1.0, fill_ratio / kUrgentFillRatio);
   return std::max<size_t>(min_concurrency_, kBaseConcurrency + urgency * urgency * GetMaxConcurrency());
 }
 
 void WriteBackCache::StartWriteBack() {
-  const size_t backlog = std::max(unwritten_block_count_, queue_.size());
-  if (undrained_block_count_ > 0 || backlog >= capacity_block_count_ / kStartDivisor) is_writing_back_ = true;
+  if (std::exchange(is_starting_operations_, true)) return;  // A completion has finished inside the loop.
+  const size_t backlog = std::max(counts_.unwritten - counts_.held, queue_.size());
+  if (counts_.drainable > 0 || backlog >= capacity_block_count_ / kStartDivisor) is_writing_back_ = true;
   while (is_writing_back_ && !queue_.empty() && in_flight_count_ < GetConcurrency()) StartNextOperation();
+  is_starting_operations_ = false;
   if (queue_.empty()) is_writing_back_ = false;
   StartFlushIfDue();
+  if (on_drained_ && counts_.drainable == 0) std::exchange(on_drained_, nullptr)();
 }
 
 // Starts on the first ready blocks of the front entry, and removes the entry once it has no others.
 void WriteBackCache::StartNextOperation() {
   QueueEntry& entry = queue_.front();
-  UpdateGroup(entry.group_offset, [&](Group& group) {
+  const uint64_t group_offset = entry.group_offset;
+  uint64_t completion_mask = 0;
+  UpdateGroup(group_offset, [&](Group& group) {
     if (const uint64_t ready_mask = group.GetReadyMask() & entry.remaining_mask; ready_mask != 0) {
       const int first_block = std::countr_zero(ready_mask);
       const int whole_block_count = std::countr_one((ready_mask & ~group.runs.partial_mask()) >> first_block);
-      const ByteRange range{entry.group_offset + first_block * kBlockSize,
-                            std::max(whole_block_count, 1) * kBlockSize};
+      const ByteRange range{group_offset + first_block * kBlockSize, whole_block_count * kBlockSize};
+      const int nearby_count =
+          std::min(std::countr_one(group.dirty_mask >> first_block), kMaxCompletionBlockCount);
+      const uint64_t nearby_mask = ((uint64_t{1} << nearby_count) - 1) << first_block;
+      if (whole_block_count == 0) completion_mask = ready_mask & group.runs.partial_mask() & nearby_mask;
+      const uint64_t mask = whole_block_count == 0 ? completion_mask : GetBlockMask(range);
       ++in_flight_count_;
-      group.busy_mask |= GetBlockMask(range);
-      group.undrained_busy_mask |= group.undrained_dirty_mask & GetBlockMask(range);
-      entry.remaining_mask = ready_mask & ~GetBlockMask(range);
-      whole_block_count > 0 ? WriteBlocks(group, range) : ReadMissingSectors(range.offset);
+      group.busy_mask |= mask;
+      group.undrained_busy_mask |= group.undrained_dirty_mask & mask;
+      entry.remaining_mask = ready_mask & ~mask;
+      if (whole_block_count > 0) WriteBlocks(group, range);
       if (entry.remaining_mask != 0) return;
     }
     --group.queue_entry_count;
     queue_.pop_front();
   });
+  if (completion_mask == 0) return;
+  std::vector<uint64_t> offsets;
+  for (uint64_t mask = completion_mask; mask != 0; mask &= mask - 1)
+    offsets.push_back(group_offset + std::countr_zero(mask) * kBlockSize);
+  completer_->CompleteBlocks(std::move(offsets),
+                             [=, this] { FinishOperation(group_offset, completion_mask); });
 }
 
 void WriteBackCache::WriteBlocks(Group& group, ByteRange range) {
-  group.dirty_mask &= ~GetBlockMask(range);
+  const uint64_t group_offset = GetGroupOffset(range.offset);
+  const uint64_t mask = GetBlockMask(range);
+  group.dirty_mask &= ~mask;
+  extra_block_count_ -= std::min<size_t>(extra_block_count_, (std::popcount(mask) + 1) / 2);
+  ForEachBitRun(group.split_mask & mask, kBlockSize, [&](ByteRange run) {
+    completer_->HandleSplitWrite({group_offset + run.offset, run.length});
+  });
   BufferList data;
   group.runs.ForEachRun(range, [&](CachedRun run) { data.push_back(std::move(run.data)); });
   disk_.Write(range.offset, std::move(data), Durability::kVolatile, TrafficClass::kMetadata,
-              RunOnSuccess([this, range] { FinishOperation(range); }));
+              RunOnSuccess([=, this] { FinishOperation(group_offset, mask); }));
 }
 
-void WriteBackCache::ReadMissingSectors(uint64_t offset) {
-  disk_.Read({offset, kBlockSize}, [this, offset](const Buffer& disk_block) {
-    if (device_.poison().CountUnreadableSectors(disk_block.span()) == kBlockSize / kSectorSize &&
-        (CanRetainBlock(offset) || !device_.PreserveBlock(offset)))
-      return RetainBlock(offset);
-    UpdateGroup(offset, [&](Group& group) {
-      // A later write or discard may have covered the whole block.
-      if ((group.GetIncompleteMask() & GetBlockMask({offset, kBlockSize})) == 0) return;
-      const uint8_t sector_mask = group.runs.GetBlock(offset).sector_mask;
-      for (size_t index = 0; index < kBlockSize / kSectorSize; ++index)
-        group.unverified_sectors[GetSectorIndex(offset) + index] = (sector_mask >> index & 1) == 0;
-      group.runs.CompleteBlock(offset, disk_block);
-    });
-    FinishOperation({offset, kBlockSize});
-  });
-}
-
-bool WriteBackCache::CanRetainBlock(uint64_t offset) const {
-  return retained_offsets_.size() < max_retained_count_ || retained_offsets_.contains(offset);
-}
-
-void WriteBackCache::RetainBlock(uint64_t offset) {
-  const ByteRange block{offset, kBlockSize};
-  if (!CanRetainBlock(offset)) {
-    return disk_.ReportError(
-        MarkSpareExhaustion(absl::InternalError(fmt::format(
-            "over max_retained_count={} partly written blocks are unreadable, and no spare block is left",
-            max_retained_count_))),
-        [this, block] { FinishOperation(block); });
+void WriteBackCache::ForEachHeldBlock(uint64_t group_offset,
+                                      absl::FunctionRef<void(uint64_t, bool)> visit) const {
+  const Group& group = groups_.at(group_offset);
+  for (uint64_t mask = group.GetHeldMask(); mask != 0; mask &= mask - 1) {
+    const int index = std::countr_zero(mask);
+    visit(group_offset + index * kBlockSize,
+          ((group.undrained_dirty_mask & group.split_mask) >> index & 1) != 0);
   }
+}
+
+void WriteBackCache::ReleaseBlock(uint64_t offset) {
   UpdateGroup(offset, [&](Group& group) {
-    if ((group.GetIncompleteMask() & GetBlockMask(block)) == 0) return;
-    CountRareBranch("store.block_retained");
-    group.unreadable_mask |= GetBlockMask(block);
-    retained_offsets_.insert(offset);
+    const uint64_t mask = group.GetUnwrittenMask() & GetBlockMask({offset, kBlockSize});
+    if (mask == 0) return;
+    group.undrained_dirty_mask |= mask;
+    group.undrained_busy_mask |= mask;
+    if (group.released_mask == 0) {
+      released_group_offsets_.push_back(GetGroupOffset(offset));
+      PrioritizeUndrained(group, offset, ~uint64_t{0});
+    }
+    group.released_mask |= mask;
   });
-  FinishOperation(block);
+}
+
+void WriteBackCache::HoldReleasedBlocks() {
+  for (const uint64_t offset : std::exchange(released_group_offsets_, {})) {
+    if (groups_.contains(offset)) UpdateGroup(offset, [](Group& group) { group.released_mask = 0; });
+  }
+}
+
+SectorMask WriteBackCache::GetMissingSectors(uint64_t offset) const {
+  const Group& group = groups_.at(GetGroupOffset(offset));
+  if ((group.GetIncompleteMask() & GetBlockMask({offset, kBlockSize})) == 0) return 0;
+  return ~group.runs.GetSectorMask(offset);
+}
+
+void WriteBackCache::CompleteBlock(uint64_t offset, const Buffer& block, SectorMask unverified_sectors) {
+  UpdateGroup(offset, [&](Group& group) {
+    group.runs.CompleteBlock(offset, block);
+    if (unverified_sectors == 0 && group.unverified_sectors.none()) return;
+    for (size_t index = 0; index < kSectorsPerBlock; ++index)
+      group.unverified_sectors[GetSectorIndex(offset) + index] = (unverified_sectors >> index & 1) != 0;
+  });
+}
+
+bool WriteBackCache::RetainBlock(uint64_t offset) {
+  if (retained_offsets_.size() >= max_retained_count_ && !retained_offsets_.contains(offset)) return false;
+  CountRareBranch("store.block_retained");
+  UpdateGroup(offset, [&](Group& group) { group.unreadable_mask |= GetBlockMask({offset, kBlockSize}); });
+  retained_offsets_.insert(offset);
+  return true;
 }
 
 void WriteBackCache::ForgetRetainedBlocks(ByteRange range) {
@@ -266,13 +324,14 @@ void WriteBackCache::RetryUnreadableBlocks() {
   StartWriteBack();
 }
 
-void WriteBackCache::FinishOperation(ByteRange range) {
+void WriteBackCache::FinishOperation(uint64_t group_offset, uint64_t mask) {
   --in_flight_count_;
-  UpdateGroup(range.offset, [&](Group& group) {
-    const bool is_listed = group.GetWrittenMask() != group.flushing_mask;
-    if (!is_listed) written_group_offsets_.push_back(GetGroupOffset(range.offset));
-    group.busy_mask &= ~GetBlockMask(range);
-    PrioritizeUndrained(group, range.offset, GetBlockMask(range));
+  UpdateGroup(group_offset, [&](Group& group) {
+    const bool had_written_blocks = group.GetWrittenMask() != group.flushing_mask;
+    group.busy_mask &= ~mask;
+    if (!had_written_blocks && group.GetWrittenMask() != group.flushing_mask)
+      written_group_offsets_.push_back(group_offset);
+    PrioritizeUndrained(group, group_offset, mask & group.GetReadyMask());
   });
   StartWriteBack();
 }
@@ -285,6 +344,12 @@ void WriteBackCache::StartDrain(size_t min_concurrency) {
     AddToCounts(group, 1);
   }
   min_concurrency_ = min_concurrency;
+}
+
+void WriteBackCache::AwaitDrain(Task task) {
+  SW_CHECK(!on_drained_);
+  on_drained_ = std::move(task);
+  StartWriteBack();
 }
 
 void WriteBackCache::FlushDisk(FlushCallback callback) {
@@ -301,13 +366,14 @@ void WriteBackCache::AwaitFlush(Task task) {
 void WriteBackCache::StartFlushIfDue() {
   if (is_flushing_) return;
   FlushCallback callback;
-  if (on_flushed_ && undrained_block_count_ == 0) {
+  if (on_flushed_ && counts_.drainable == 0) {
     callback = std::exchange(on_flushed_, nullptr);
-    min_concurrency_ = 0;
+    has_flushed_drain_ = counts_.undrained == 0;
+    if (has_flushed_drain_) min_concurrency_ = 0;
   } else if (unreported_result_ == FlushResult::kCacheLost) {
-    if (flush_waiters_.empty() || undrained_block_count_ > 0)
+    if (flush_waiters_.empty() || counts_.drainable > 0)
       return;  // More failures could prolong a drain for ever.
-  } else if (flush_waiters_.empty() && written_block_count_ < capacity_block_count_ / kFlushDivisor) {
+  } else if (flush_waiters_.empty() && counts_.written < capacity_block_count_ / kFlushDivisor) {
     return;
   }
   is_flushing_ = true;

@@ -7,7 +7,6 @@
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
-#include "store/bad_block_disk.h"
 #include "store/cached_runs.h"
 #include "store/retrying_disk.h"
 
@@ -18,8 +17,9 @@ namespace sidewinder {
 // bounds the unwritten blocks. The cache flushes the disk by itself to drop the written ones, since a
 // checkpoint takes seconds on a slow disk.
 //
-// A partly written block whose other sectors are unreadable is not written back. It is retained: checkpoints
-// store its sectors instead of waiting for it. Beyond `max_retained_count`, the device preserves the block.
+// A partly written block is completed first. If that is impossible, it is retained: checkpoints store its
+// sectors instead of waiting for it. A complete split block is held until a checkpoint releases it. So are
+// the whole blocks of its group, which lets a misaligned write reach the disk in one operation.
 //
 // Ranges are disk ranges. Write-back concurrency grows with the backlog: it leaves a fast or busy disk to
 // guest requests, and still keeps up with them on a disk with high latency.
@@ -31,16 +31,44 @@ class WriteBackCache {
     absl::AnyInvocable<double() const> get_journal_fill_ratio = [] { return 0.0; };
   };
 
-  WriteBackCache(RetryingDisk& disk, BadBlockDisk& device, uint64_t capacity_bytes,
-                 size_t max_retained_count);
+  class BlockCompleter {
+   public:
+    // Passes the blocks at `offsets`, which are sorted and lie in one block group, to CompleteBlock or
+    // RetainBlock. The cache asks again for any other. `on_finished` may run inside the call.
+    virtual void CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) = 0;
+    // The write of the split blocks in `range` has started, which ends their split.
+    virtual void HandleSplitWrite(ByteRange range) = 0;
 
+   protected:
+    ~BlockCompleter() = default;
+  };
+
+  struct BlockCounts {
+    size_t unwritten = 0;
+    size_t written = 0;
+    size_t split_or_held = 0;
+    size_t held = 0;
+    size_t undrained = 0;
+    // Subsets of the undrained blocks.
+    size_t drainable = 0;  // They progress without a release.
+    size_t undrained_split = 0;
+    size_t undrained_incomplete = 0;
+  };
+
+  WriteBackCache(RetryingDisk& disk, uint64_t capacity_bytes, size_t max_retained_count);
+
+  // Required before the first insertion.
+  void SetCompleter(BlockCompleter& completer) { completer_ = &completer; }
   void SetClient(Client client) { client_ = std::move(client); }
-  bool IsFull() const { return unwritten_block_count_ >= capacity_block_count_; }
+  bool IsFull() const { return counts_.unwritten >= capacity_block_count_ + extra_block_count_; }
+  // Only a checkpoint frees held blocks, so each of its other steps lends a full cache some capacity. Their
+  // writes take it back.
+  void RecordCheckpointStep();
+  const BlockCounts& GetBlockCounts() const { return counts_; }
 
-  // Neither call starts any I/O. For data, `range` lies in one block group, and `blocks` starts with the
-  // blocks that it touches.
-  void InsertData(ByteRange range, const Buffer& blocks);
-  void InsertZeroes(ByteRange range);
+  // Starts no I/O. `range` lies in one block group, and `blocks` starts with the blocks that it touches. Of
+  // those, exactly the ones in `split_mask` are split afterwards.
+  void InsertData(ByteRange range, const Buffer& blocks, uint64_t split_mask);
   // Drops the data of a block-aligned range that need not reach the disk any more.
   void DiscardRange(ByteRange range);
 
@@ -48,7 +76,7 @@ class WriteBackCache {
   // touches.
   void ForEachCachedRange(ByteRange range, absl::FunctionRef<void(ByteRange, const uint8_t*)> visit) const;
 
-  // A locked range is not written back. It must be idle: no block is cached or locked.
+  // A locked range is not written back. It must be idle: no block is cached, busy or locked.
   bool IsRangeIdle(ByteRange range) const;
   bool IsBlockLocked(uint64_t offset) const;
   void LockRange(ByteRange range);
@@ -61,16 +89,34 @@ class WriteBackCache {
   void StartWriteBack();
   // Makes the next StartWriteBack start whatever the backlog.
   void ExpediteWriteBack() { is_writing_back_ = true; }
-  uint64_t GetUnwrittenSize() const { return unwritten_block_count_ * kBlockSize; }
-  // Makes the next FlushDisk wait until everything inserted so far has been written or discarded.
+  uint64_t GetUnwrittenSize() const { return counts_.unwritten * kBlockSize; }
+  // Makes everything inserted so far undrained, until it has been written, retained or discarded.
   void StartDrain(size_t min_concurrency);
-  size_t GetUndrainedBlockCount() const { return undrained_block_count_; }
-  // Flushes the disk after the drain. Reports kCacheLost if any flush has failed since the last report. The
-  // cache then drains again, and the caller must repeat its own volatile writes and this call. One at a time.
+  // Runs `task`, possibly inside the call, once each undrained block is held. One at a time.
+  void AwaitDrain(Task task);
+  // Flushes the disk once each undrained block is held. Reports kCacheLost if any flush has failed since the
+  // last report. The cache then drains again, and the caller must repeat its own volatile writes and this
+  // call. One at a time.
   void FlushDisk(FlushCallback callback);
+  // True if no block was undrained when the flush of the last FlushDisk started.
+  bool HasFlushedDrain() const { return has_flushed_drain_; }
   // Runs `task` after a flush that starts after the call, and may have lost the disk's cache. Drains nothing.
   void AwaitFlush(Task task);
 
+  // Calls `visit` with the offset of each held block of a cached group, and with whether that block is both
+  // split and undrained.
+  void ForEachHeldBlock(uint64_t group_offset, absl::FunctionRef<void(uint64_t, bool)> visit) const;
+  // Adds the block at `offset` to the drain. Until HoldReleasedBlocks, it is not held while it is undrained.
+  void ReleaseBlock(uint64_t offset);
+  void HoldReleasedBlocks();
+
+  // Returns the sectors that the block at `offset` needs before it can be written.
+  SectorMask GetMissingSectors(uint64_t offset) const;
+  // Takes those sectors from `block`, and keeps and changes that buffer. Reads bypass the ones in
+  // `unverified_sectors`.
+  void CompleteBlock(uint64_t offset, const Buffer& block, SectorMask unverified_sectors);
+  // Returns false if `max_retained_count` other blocks are retained.
+  bool RetainBlock(uint64_t offset);
   // A block stays retained until it leaves the cache.
   const absl::btree_set<uint64_t>& retained_offsets() const { return retained_offsets_; }
   // The retained blocks that still lack sectors.
@@ -80,15 +126,21 @@ class WriteBackCache {
  private:
   // Each mask has one bit per block.
   struct Group {
+    uint64_t GetUsedMask() const { return runs.cached_mask() | busy_mask | locked_mask; }
     uint64_t GetUnwrittenMask() const { return dirty_mask | busy_mask; }
     uint64_t GetWrittenMask() const { return runs.cached_mask() & ~GetUnwrittenMask(); }
-    uint64_t GetReadyMask() const { return dirty_mask & ~busy_mask & ~locked_mask & ~unreadable_mask; }
+    uint64_t GetHeldMask() const;
+    uint64_t GetReadyMask() const {
+      return dirty_mask & ~(busy_mask | locked_mask | unreadable_mask | GetHeldMask());
+    }
     uint64_t GetIncompleteMask() const { return dirty_mask & runs.partial_mask(); }
     uint64_t GetUndrainedMask() const { return undrained_dirty_mask | undrained_busy_mask; }
 
     uint64_t dirty_mask = 0;  // The data is newer than what was last sent to the disk.
     uint64_t busy_mask = 0;   // A disk operation is in flight.
     uint64_t locked_mask = 0;
+    uint64_t split_mask = 0;  // A part of `dirty_mask`.
+    uint64_t released_mask = 0;
     uint64_t unreadable_mask = 0;  // Retained, and waiting for RetryUnreadableBlocks.
     // The parts of `dirty_mask` and `busy_mask` that the drain waits for.
     uint64_t undrained_dirty_mask = 0;
@@ -96,8 +148,7 @@ class WriteBackCache {
     uint64_t flushing_mask = 0;  // Written before the flush in flight started.
     uint32_t queue_entry_count = 0;
     CachedRuns runs;
-    // Sectors that were read from the disk to complete a block. Nothing has verified them, so reads bypass
-    // them.
+    // See CompleteBlock.
     std::bitset<kBlockGroupSize / kSectorSize> unverified_sectors;
   };
   // One pass over a group in ascending order, so that a hot group cannot stay at the front of the queue.
@@ -117,10 +168,7 @@ class WriteBackCache {
   size_t GetConcurrency() const;
   void StartNextOperation();
   void WriteBlocks(Group& group, ByteRange range);
-  void ReadMissingSectors(uint64_t offset);
-  bool CanRetainBlock(uint64_t offset) const;
-  void RetainBlock(uint64_t offset);
-  void FinishOperation(ByteRange range);
+  void FinishOperation(uint64_t group_offset, uint64_t mask);
   void ForgetRetainedBlocks(ByteRange range);
 
   void StartFlushIfDue();
@@ -128,15 +176,15 @@ class WriteBackCache {
   void RewriteBlocks();
 
   RetryingDisk& disk_;
-  BadBlockDisk& device_;
   const size_t capacity_block_count_;
   const size_t max_retained_count_;
   Client client_;
+  BlockCompleter* completer_ = nullptr;
 
   absl::flat_hash_map<uint64_t, Group> groups_;  // By offset.
-  size_t unwritten_block_count_ = 0;
-  size_t written_block_count_ = 0;
-  size_t undrained_block_count_ = 0;
+  BlockCounts counts_;
+  size_t extra_block_count_ = 0;  // See RecordCheckpointStep.
+  std::vector<uint64_t> released_group_offsets_;
   absl::btree_set<uint64_t> retained_offsets_;
   uint64_t last_retried_offset_ = 0;
 
@@ -144,11 +192,14 @@ class WriteBackCache {
   size_t in_flight_count_ = 0;
   size_t min_concurrency_ = 0;
   bool is_writing_back_ = false;
+  bool is_starting_operations_ = false;
+  Task on_drained_;
 
   std::vector<uint64_t> written_group_offsets_;  // Of the blocks written since the last flush started.
   bool is_flushing_ = false;  // Flushes never overlap, since a success must not precede news of a failure.
   FlushCallback on_flushed_;  // Of a FlushDisk whose flush has not started.
   std::vector<Task> flush_waiters_;  // Likewise of AwaitFlush.
+  bool has_flushed_drain_ = false;
   FlushResult unreported_result_ = FlushResult::kDurable;
 };
 

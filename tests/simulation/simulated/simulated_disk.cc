@@ -139,7 +139,10 @@ void SimulatedDisk::Write(uint64_t offset, BufferList data, Durability durabilit
         (ByteRange{reinterpret_cast<uintptr_t>(buffer.data()), buffer.size()}.IsAligned(GetSectorSize())));
   // A copy, because the caller may reuse its buffer after the completion.
   const Buffer bytes = data.size() == 1 ? Buffer::CopyFrom(data.front().span()) : JoinBuffers(data);
-  StartWrite({Kind::kWrite, {offset, bytes.size()}, traffic_class, durability}, bytes, std::move(callback));
+  const bool is_zero =
+      bytes.data()[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+  StartWrite({Kind::kWrite, {offset, bytes.size()}, traffic_class, durability}, is_zero ? Buffer() : bytes,
+             std::move(callback));
 }
 
 void SimulatedDisk::WriteZeroes(ByteRange range, TrafficClass traffic_class, StatusCallback callback) {

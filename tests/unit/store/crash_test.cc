@@ -25,12 +25,18 @@ MediumOptions DrawMedium(uint64_t seed) {
           .garbage_offset = kHeaderAreaSize};
 }
 
+struct ScenarioOptions {
+  bool has_read_errors = false;
+  bool is_misaligned = false;  // Most ranges start or end inside a block.
+};
+
 class CrashScenario {
  public:
-  CrashScenario(uint64_t seed, bool has_read_errors)
+  CrashScenario(uint64_t seed, ScenarioOptions options)
       : harness_(DrawMedium(seed), seed),
         random_(harness_.scheduler.random()),
-        has_read_errors_(has_read_errors) {}
+        has_read_errors_(options.has_read_errors),
+        is_misaligned_(options.is_misaligned) {}
 
   void Run() {
     ExpectOk(harness_.Format());
@@ -45,6 +51,7 @@ class CrashScenario {
       }
       if (random_.DrawBool(0.2)) CheckRecoveryWithoutMount();
       if (random_.DrawBool(0.4)) RunUntilTableWrite();
+      if (is_misaligned_ && random_.DrawBool()) SendRequestsDuringCheckpoint();
       CrashAndMount();
       if (harness_.store) CheckMountedStore();
     }
@@ -132,7 +139,14 @@ class CrashScenario {
         .should_fail = [this](const auto& operation) { return IsUnwritable(operation); }};
   }
 
+  ByteRange DrawMisalignedRange() {
+    const uint64_t length = kSectorSize * random_.DrawElement({1, 1, 3, 7, 8, 8, 17, 40});
+    const uint64_t max_offset = random_.DrawElement({32 * kKiB, 256 * kKiB, kReplicaSize - length});
+    return {AlignDown(random_.DrawInteger(0, max_offset), kSectorSize), length};
+  }
+
   ByteRange DrawRange(uint64_t max_length) {
+    if (is_misaligned_ && random_.DrawBool(0.9)) return DrawMisalignedRange();
     const uint64_t alignment =
         random_.DrawElement({kSectorSize, kBlockSize, 16 * kKiB, 64 * kKiB, 256 * kKiB});
     const uint64_t length = std::min(max_length, alignment * random_.DrawElement({1, 1, 1, 2, 3, 11}));
@@ -259,6 +273,20 @@ class CrashScenario {
     harness_.disk->options().observe_operation = nullptr;
   }
 
+  void SendRequestsDuringCheckpoint() {
+    bool has_started = false;
+    harness_.disk->options().observe_operation = [&](const SimulatedDiskOperation& operation) {
+      has_started |= operation.kind == SimulatedDiskOperation::Kind::kFlush;
+    };
+    std::ignore = harness_.scheduler.RunUntil([&] { return has_started; }, 6s);
+    harness_.disk->options().observe_operation = nullptr;
+    for (uint64_t count = random_.DrawInteger(1, 150); count > 0; --count) {
+      SendRequest();
+      for (uint64_t event_count = random_.DrawInteger(0, 6); event_count > 0; --event_count)
+        harness_.scheduler.RunNextEvent();
+    }
+  }
+
   void CrashAndMount() {
     harness_.Crash(random_.DrawBool(0.7));
     while (random_.DrawBool(0.4)) {
@@ -315,6 +343,7 @@ class CrashScenario {
   StoreHarness harness_;
   SeededRandom& random_;
   const bool has_read_errors_;
+  const bool is_misaligned_;
   RangeSet unreadable_ranges_;
   std::map<ReplicaId, Replica> replicas_;
   std::array<ReplicaId, kReplicaCount> active_ids_{};
@@ -330,22 +359,28 @@ uint64_t GetEnvironmentValue(const char* name, uint64_t default_value) {
   return value == nullptr ? default_value : std::stoull(value);
 }
 
-void RunCrashScenarios(bool has_read_errors) {
+void RunCrashScenarios(ScenarioOptions options) {
   static std::map<std::string, int> branch_counts;
   rare_branch_hook = [](const char* name) { ++branch_counts[name]; };
   const uint64_t first_seed = GetEnvironmentValue("SIDEWINDER_STORE_FIRST_SEED", 1);
   const uint64_t seed_count = GetEnvironmentValue("SIDEWINDER_STORE_SEED_COUNT", 100);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    CrashScenario(seed, has_read_errors).Run();
+    CrashScenario(seed, options).Run();
   }
   rare_branch_hook = nullptr;
   for (const auto& [name, count] : branch_counts) std::cout << name << ": " << count << "\n";
 }
 
-TEST(StoreCrashTest, KeepsItsContractUnderRandomFaults) { RunCrashScenarios(/*has_read_errors=*/false); }
+TEST(StoreCrashTest, KeepsItsContractUnderRandomFaults) { RunCrashScenarios({}); }
 
-TEST(StoreCrashTest, TransientReadErrorsDestroyNothing) { RunCrashScenarios(/*has_read_errors=*/true); }
+TEST(StoreCrashTest, TransientReadErrorsDestroyNothing) { RunCrashScenarios({.has_read_errors = true}); }
+
+TEST(StoreCrashTest, MisalignedWritesKeepTheContract) { RunCrashScenarios({.is_misaligned = true}); }
+
+TEST(StoreCrashTest, MisalignedWritesSurviveTransientReadErrors) {
+  RunCrashScenarios({.has_read_errors = true, .is_misaligned = true});
+}
 
 }  // namespace
 }  // namespace sidewinder

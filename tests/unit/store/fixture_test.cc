@@ -6,11 +6,14 @@
 // The journal of store-v2-relocation.img.gz has a relocation, a finished sequence of staged writes, and an
 // unfinished one. The checkpoint of store-v3.img.gz has a retained sector, and a checksum log that starts
 // inside its ring. store-v4.img.gz has page versions, and checksum pages that moved while they were
-// unreadable.
+// unreadable. store-v4-misaligned.img.gz lost power inside a checkpoint, and has partly written blocks in the
+// log, in the journal and among the retained sectors.
 
 #include <gmock/gmock.h>
 
 #include "proto/replica.pb.h"
+#include "store/checksum.h"
+#include "store/metadata_format.h"
 #include "store/ranges.h"
 #include "tests/support/fixture.h"
 #include "tests/unit/store/store_harness.h"
@@ -132,6 +135,76 @@ TEST_F(StoreImageTest, Format4SurvivesTheLossOfARangeAroundEitherVersionTable) {
     medium.WriteBytes(range.offset, CreateFilledBuffer(range.length, 0x55).span());
     ASSERT_EQ(Mount(), absl::OkStatus());
     EXPECT_FALSE(store->HasLostWrites(kHealthyReplica)) << "offset=" << range.offset;
+  }
+}
+
+class MisalignedImageTest : public StoreImageTest, public testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Formats, MisalignedImageTest, testing::Values("v4-misaligned"));
+
+TEST_P(MisalignedImageTest, KeepsItsPartlyWrittenBlocks) {
+  LoadImage(GetParam());
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  std::vector<uint8_t> expected_bytes(2 * kMiB);
+  for (const auto& [range, value] :
+       std::initializer_list<std::pair<ByteRange, uint8_t>>{{{0, kMiB}, 1},
+                                                            {{512, 4096}, 2},
+                                                            {{64 * kKiB + 512, 512}, 3},
+                                                            {{128 * kKiB + 512, 8192}, 4},
+                                                            {{kMiB + 1024, 1024}, 5}})
+    std::fill_n(expected_bytes.begin() + range.offset, range.length, value);
+  for (const uint64_t offset : {uint64_t{0}, kMiB}) {
+    EXPECT_TRUE(std::ranges::equal(Read(kHealthyReplica, {offset, kMiB}).value().span(),
+                                   std::span(expected_bytes).subspan(offset, kMiB)));
+  }
+}
+
+class FirstMountTest : public StoreImageTest, public testing::WithParamInterface<std::string> {
+ protected:
+  // Returns the metadata of each replica, and the checksum or the error of each allocated part.
+  std::vector<std::string> DescribeContents() {
+    std::vector<std::string> lines;
+    for (const ReplicaId replica_id : store->ListReplicas()) {
+      EXPECT_FALSE(store->HasLostWrites(replica_id));
+      lines.push_back(store->GetMetadata(replica_id));
+      for (const ByteRange range : store->GetAllocatedRanges(replica_id, {0, kMaxVolumeSize})) {
+        ForEachPart(range, 64 * kKiB, [&](ByteRange part) {
+          const absl::StatusOr<Buffer> data = Read(replica_id, part);
+          lines.push_back(data.ok() ? std::to_string(ComputeChecksum(data->span(), part.offset))
+                                    : data.status().ToString());
+        });
+      }
+    }
+    return lines;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Formats, FirstMountTest,
+                         testing::Values("v1", "v1-full", "v2", "v2-relocation", "v3", "v4",
+                                         "v4-misaligned"));
+
+TEST_P(FirstMountTest, CrashAtEveryWriteLosesNothing) {
+  LoadImage(GetParam());
+  const SparseImage image = medium.TakeSnapshot();
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  const std::vector<std::string> expected_contents = DescribeContents();
+  for (int attempt = 0, is_mounted = false; !is_mounted && !HasFailure(); ++attempt) {
+    RestoreSnapshot(image);
+    int write_count = 0;
+    disk->options().observe_operation = [&](const SimulatedDiskOperation& operation) {
+      write_count += operation.kind != SimulatedDiskOperation::Kind::kRead;
+    };
+    MountStore(*loop, *disk, {kServer}, [&](absl::StatusOr<std::unique_ptr<Store>> result) {
+      store = std::move(result).value();
+      is_mounted = true;
+    });
+    ASSERT_TRUE(scheduler.RunUntil([&] { return is_mounted || write_count > attempt / 4; }));
+    Crash(/*loses_power=*/attempt % 4 != 0);
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    EXPECT_EQ(DescribeContents(), expected_contents) << "attempt=" << attempt;
+  }
+  for (const uint64_t offset : {uint64_t{0}, kSuperblockCopyOffset}) {
+    pb::Superblock superblock;
+    ASSERT_TRUE(DecodeMessage(medium.ReadBytes({offset, kSectorSize}), /*seed=*/0, superblock));
+    EXPECT_NE(superblock.incompatible_features() & 8, 0) << "release 2.0.1 must refuse the disk";
   }
 }
 

@@ -1,0 +1,220 @@
+#include "store/split_blocks.h"
+
+#include "base/coverage.h"
+#include "store/spare_exhaustion.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kZeroBufferSize = 32 * kKiB;
+
+const Buffer& GetZeroBuffer() {
+  static thread_local const Buffer zero_buffer = Buffer::AllocateZeroed(kZeroBufferSize);
+  return zero_buffer;
+}
+
+SectorChecksum GetZeroSectorChecksum() {
+  static const SectorChecksum checksum = ComputeSectorChecksums(GetZeroBuffer().span()).front();
+  return checksum;
+}
+
+size_t GetIndexInBlock(uint64_t offset) { return offset % kBlockSize / kSectorSize; }
+
+}  // namespace
+
+// The reads for one call of CompleteBlocks.
+struct SplitBlocks::Completion {
+  std::vector<uint64_t> offsets;
+  ByteRange range;  // From the first of those blocks to the last.
+  Task on_finished;
+  bool has_pinned_checksums = false;
+  Buffer stored_blocks;
+  int pending_read_count = 1;
+};
+
+SplitBlocks::SplitBlocks(RetryingDisk& disk, BadBlockDisk& device, WriteBackCache& cache,
+                         ChecksumTable& table, const ReservedArea& area, const ExtentMap& extents)
+    : disk_(disk), device_(device), cache_(cache), table_(table), area_(area), extents_(extents) {
+  cache.SetCompleter(*this);
+}
+
+void SplitBlocks::WriteSectors(ByteRange range, const Buffer& blocks,
+                               std::span<const SectorChecksum> checksums) {
+  const auto select_checksums = [&](ByteRange part) {
+    return checksums.subspan((part.offset - range.offset) / kSectorSize, part.length / kSectorSize);
+  };
+  const bool can_split = !range.IsAligned(kBlockSize) && extents_.IsOffsetProtected(range.offset);
+  const ByteRange unsplit_range = can_split ? AlignInward(range, kBlockSize) : range;
+  uint64_t split_mask = 0;
+  ForEachRemainder(range, unsplit_range, [&](ByteRange part) {
+    if (SplitBlockForWrite(part, select_checksums(part))) split_mask |= GetRangeMask(part, kBlockSize);
+  });
+  if (unsplit_range.length > 0 && area_.IsAllocated()) {
+    EraseSplitBlocks(AlignOutward(unsplit_range, kBlockSize));
+    table_.SetChecksums(unsplit_range.offset, select_checksums(unsplit_range));
+  }
+  cache_.InsertData(range, blocks, split_mask);
+}
+
+void SplitBlocks::WriteZeroes(ByteRange range) {
+  ForEachPart(range, kZeroBufferSize, [&](ByteRange part) {
+    WriteSectors(part, GetZeroBuffer(), SectorChecksums(part.length / kSectorSize, GetZeroSectorChecksum()));
+  });
+}
+
+void SplitBlocks::DiscardRange(ByteRange range) {
+  EraseSplitBlocks(range);
+  cache_.DiscardRange(range);
+}
+
+BlockChecksums SplitBlocks::ComputeCachedChecksums(uint64_t offset) const {
+  BlockChecksums checksums{};
+  cache_.ForEachCachedRange({offset, kBlockSize}, [&](ByteRange range, const uint8_t* data) {
+    std::ranges::copy(ComputeSectorChecksums({data, range.length}),
+                      checksums.begin() + GetIndexInBlock(range.offset));
+  });
+  return checksums;
+}
+
+bool SplitBlocks::SplitBlockForWrite(ByteRange range, std::span<const SectorChecksum> checksums) {
+  const uint64_t offset = AlignDown(range.offset, kBlockSize);
+  const auto [position, is_new] = blocks_.try_emplace(offset);
+  SplitBlock& block = position->second;
+  if (is_new) block.checksums = ComputeCachedChecksums(offset);
+  std::ranges::copy(checksums, block.checksums.begin() + GetIndexInBlock(range.offset));
+  block.written_sectors |= GetRangeMask({range.offset - offset, range.length}, kSectorSize);
+  if (block.written_sectors != kAllSectors) return true;
+  // No checkpoint has retired any of these writes, so replay restores the block as it does a whole write.
+  CountRareBranch("store.split_block_overwritten");
+  table_.SetChecksums(offset, block.checksums);
+  blocks_.erase(position);
+  return false;
+}
+
+void SplitBlocks::EraseSplitBlocks(ByteRange range) {
+  auto position = blocks_.lower_bound(range.offset);
+  while (position != blocks_.end() && position->first < range.end()) position = blocks_.erase(position);
+}
+
+// The other held blocks take the entries that the undrained split ones leave. They then share those blocks'
+// writes, even if a guest splits them before the release.
+SplitBlockList SplitBlocks::ListHeldBlocks(size_t max_block_count) const {
+  size_t unlisted_count = cache_.GetBlockCounts().undrained_split;
+  SplitBlockList list;
+  const auto add_block = [&](uint64_t offset, bool is_required) {
+    if (list.blocks.size() + (is_required ? 0 : unlisted_count) >= max_block_count) return;
+    unlisted_count -= is_required;
+    const auto position = blocks_.find(offset);
+    list.blocks.push_back(
+        {offset, position == blocks_.end() ? ComputeCachedChecksums(offset) : position->second.checksums});
+  };
+  for (auto position = blocks_.begin(); position != blocks_.end() && list.blocks.size() < max_block_count;) {
+    const uint64_t group_offset = AlignDown(position->first, kBlockGroupSize);
+    cache_.ForEachHeldBlock(group_offset, add_block);
+    position = blocks_.lower_bound(group_offset + kBlockGroupSize);
+  }
+  list.is_complete = unlisted_count == 0;
+  return list;
+}
+
+// A pass may store these checksums before the data is durable. Until then the list overrides them.
+void SplitBlocks::HandleSplitWrite(ByteRange range) {
+  SectorChecksums checksums;
+  for (auto position = blocks_.find(range.offset); checksums.size() * kSectorSize < range.length;
+       position = blocks_.erase(position))
+    checksums.insert(checksums.end(), position->second.checksums.begin(), position->second.checksums.end());
+  table_.SetKnownChecksums(range.offset, checksums);
+}
+
+void SplitBlocks::CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) {
+  const ByteRange range{offsets.front(), offsets.back() + kBlockSize - offsets.front()};
+  const auto completion =
+      std::make_shared<Completion>(Completion{std::move(offsets), range, std::move(on_finished)});
+  const auto finish_read = [this, completion] {
+    if (--completion->pending_read_count == 0) FinishCompletion(*completion);
+  };
+  disk_.Read(range, [&completion = *completion, finish_read](Buffer stored_blocks) {
+    completion.stored_blocks = std::move(stored_blocks);
+    finish_read();
+  });
+  completion->has_pinned_checksums = blocks_.lower_bound(range.offset) != blocks_.lower_bound(range.end());
+  if (!completion->has_pinned_checksums) return;
+  table_.PinRange(range, /*reloads_pages=*/false, [&](uint64_t page_index) {
+    ++completion->pending_read_count;
+    AwaitChecksumPage(page_index, finish_read);
+  });
+}
+
+void SplitBlocks::AwaitChecksumPage(uint64_t page_index, Task on_loaded) {
+  std::vector<Task>& waiters = page_waiters_[page_index];
+  waiters.push_back(std::move(on_loaded));
+  if (waiters.size() > 1) return;
+  auto load_page = [this, page_index](Disk&, StatusCallback done) {
+    table_.LoadPage(page_index, /*is_reload=*/false, TrafficClass::kMetadata, std::move(done));
+  };
+  disk_.Run(load_page, RunOnSuccess([this, page_index] {
+              auto node = page_waiters_.extract(page_index);
+              for (Task& waiter : node.mapped()) waiter();
+            }));
+}
+
+void SplitBlocks::FinishCompletion(Completion& completion) {
+  // A slice would keep the blocks between the ends in memory.
+  const bool has_gaps = completion.range.length > completion.offsets.size() * kBlockSize;
+  bool has_succeeded = true;
+  for (const uint64_t offset : completion.offsets) {
+    // If the block was split only during the read, write-back starts another completion.
+    if (!completion.has_pinned_checksums && blocks_.contains(offset)) continue;
+    const Buffer stored_block = completion.stored_blocks.Slice(offset - completion.range.offset, kBlockSize);
+    has_succeeded &= CompleteBlock(offset, has_gaps ? Buffer::CopyFrom(stored_block.span()) : stored_block);
+  }
+  if (completion.has_pinned_checksums) table_.UnpinRange(completion.range);
+  if (has_succeeded) return completion.on_finished();
+  disk_.ReportError(MarkSpareExhaustion(absl::InternalError(
+                        "more partly written blocks are unreadable than a checkpoint retains, and no spare "
+                        "block is left")),
+                    std::move(completion.on_finished));
+}
+
+// A block that cannot be retained is written with its unverified sectors as they were read. Those keep the
+// checksums that the table has.
+bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block) {
+  const SectorMask missing_sectors = cache_.GetMissingSectors(offset);
+  if (missing_sectors == 0) return true;  // A later write or discard has covered the block.
+  const bool is_unreadable = device_.poison().CountUnreadableSectors(stored_block.span()) == kSectorsPerBlock;
+  const auto position = blocks_.find(offset);
+  const bool is_split = position != blocks_.end();
+  SplitBlock block = is_split ? position->second : SplitBlock{};
+  const SectorMask unverified_sectors =
+      is_split ? VerifySectors(offset, missing_sectors, stored_block, block) : missing_sectors;
+  if (unverified_sectors != 0 && (is_split || is_unreadable)) {
+    if (cache_.RetainBlock(offset)) return true;
+    if (is_unreadable && !device_.PreserveBlock(offset)) return false;
+    CountRareBranch("store.block_completed_unverified");
+  }
+  if (is_split) position->second = block;
+  cache_.CompleteBlock(offset, stored_block, unverified_sectors);
+  return true;
+}
+
+SectorMask SplitBlocks::VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,
+                                      SplitBlock& block) const {
+  const BlockChecksums expected_checksums = table_.GetKnownChecksums(offset);
+  SectorMask unverified_sectors = 0;
+  for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+    if ((sectors >> index & 1) == 0) continue;
+    const std::span<uint8_t> sector = stored_block.span().subspan(index * kSectorSize, kSectorSize);
+    if (expected_checksums[index] == kUnknownChecksum || device_.poison().IsUnreadable(sector)) {
+      unverified_sectors |= 1 << index;
+      continue;
+    }
+    block.checksums[index] = ComputeSectorChecksum(sector);
+    if (AreChecksumsEqual(block.checksums[index], expected_checksums[index])) continue;
+    CountRareBranch("store.split_block_poisoned");
+    device_.poison().FillSectors(sector);
+    block.checksums[index] = ComputeSectorChecksum(sector);
+  }
+  return unverified_sectors;
+}
+
+}  // namespace sidewinder

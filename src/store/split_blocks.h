@@ -1,0 +1,78 @@
+#pragma once
+
+#include "absl/container/btree_map.h"
+#include "store/checksum_table.h"
+
+namespace sidewinder {
+
+// The entry of a split block in a checkpoint. A sector that could not be verified has kUnknownChecksum.
+struct ListedBlock {
+  uint64_t offset = 0;
+  BlockChecksums checksums{};
+};
+
+struct SplitBlockList {
+  std::vector<ListedBlock> blocks;  // Sorted by offset.
+  bool is_complete = true;          // False if the drain has other split blocks, which need another list.
+};
+
+// Applies changes of data to the cache and to the checksum table, so that the table changes in whole blocks.
+// A write of a part of a block splits it, and the block then takes these steps:
+//
+// 1. Its new sector checksums stay here. The table still describes the stored block.
+// 2. Write-back completes it with a verified read, and then holds it.
+// 3. A checkpoint lists its checksums durably, and releases it.
+// 4. Its write in place starts, and its checksums move to the table. It is no longer split.
+//
+// Blocks of unprotected extents are never split. Ranges are disk ranges in one extent. Only write-back and
+// checkpoints start I/O.
+class SplitBlocks final : private WriteBackCache::BlockCompleter {
+ public:
+  SplitBlocks(RetryingDisk& disk, BadBlockDisk& device, WriteBackCache& cache, ChecksumTable& table,
+              const ReservedArea& area, const ExtentMap& extents);
+
+  // `range` lies in one block group, `blocks` starts with the blocks that it touches, and `checksums` are
+  // those of its sectors.
+  void WriteSectors(ByteRange range, const Buffer& blocks, std::span<const SectorChecksum> checksums);
+  void WriteZeroes(ByteRange range);
+  // Drops the unwritten changes of the block-aligned `range`.
+  void DiscardRange(ByteRange range);
+
+  // Returns at most `max_block_count` held blocks, and prefers those that the cache's drain waits for.
+  SplitBlockList ListHeldBlocks(size_t max_block_count) const;
+
+ private:
+  struct SplitBlock {
+    BlockChecksums checksums{};      // Of the cached sectors, except the unverified ones.
+    SectorMask written_sectors = 0;  // Since the block was split.
+  };
+  struct Completion;
+
+  BlockChecksums ComputeCachedChecksums(uint64_t offset) const;
+  // Returns false if the write ends the split.
+  bool SplitBlockForWrite(ByteRange range, std::span<const SectorChecksum> checksums);
+  void EraseSplitBlocks(ByteRange range);
+
+  void CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) override;
+  void HandleSplitWrite(ByteRange range) override;
+
+  void AwaitChecksumPage(uint64_t page_index, Task on_loaded);
+  void FinishCompletion(Completion& completion);
+  // Returns false if the block can be neither completed nor retained.
+  bool CompleteBlock(uint64_t offset, const Buffer& stored_block);
+  // Poisons each of `sectors` that fails its checksum in `stored_block`, and adds the checksums of the result
+  // to `block`. Returns the sectors whose data or checksum is unavailable.
+  SectorMask VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,
+                           SplitBlock& block) const;
+
+  RetryingDisk& disk_;
+  BadBlockDisk& device_;  // Below `disk_`.
+  WriteBackCache& cache_;
+  ChecksumTable& table_;
+  const ReservedArea& area_;
+  const ExtentMap& extents_;
+  absl::btree_map<uint64_t, SplitBlock> blocks_;                   // By offset.
+  absl::flat_hash_map<uint64_t, std::vector<Task>> page_waiters_;  // By the index of a page being loaded.
+};
+
+}  // namespace sidewinder
