@@ -24,6 +24,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Declarations of loss and the inconsistent flag](declared-loss.md)
 - [Old state files, copies of etcd, and the states of recovery](recovery-states.md)
 - [Fences that outlive a rolled-back or frozen disk](fence-generations.md)
+- [Repairing a volume whose owner is down](owner-suspension.md)
 - [Which witness commits an ejection](ejection-witness.md)
 - [Telling a stalled replica from a slow one](stall-detector.md)
 - [Disk progress and probes](disk-probes.md)

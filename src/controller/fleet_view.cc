@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "policy/cluster_health.h"
+#include "policy/owner_suspension.h"
 #include "policy/redundancy.h"
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
@@ -37,7 +38,7 @@ bool MatchesRecordFilters(const admin::ListVolumesRequest& request, const pb::Vo
   const std::string& name = volume.layout().name();
   return name.starts_with(request.name_prefix()) &&
          name.find(request.name_substring()) != std::string::npos &&
-         MatchesFilter(request.host(), volume.owner_host()) &&
+         (MatchesFilter(request.host(), volume.owner_host()) || request.host() == GetSuspendedHost(volume)) &&
          (request.server().empty() || std::ranges::any_of(volume.layout().replicas(), matches_location));
 }
 

@@ -8,6 +8,7 @@
 #include "policy/etcd_restart.h"
 #include "policy/move_history.h"
 #include "policy/outage_tracker.h"
+#include "policy/owner_suspension.h"
 #include "policy/placement.h"
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
@@ -257,7 +258,7 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
     const VolumeHealth health = AssessVolume(*volume, fleet.topology);
     const std::string& name = volume->layout().name();
     ++state_counts[health.state];
-    const bool is_attached = !volume->owner_host().empty() && !volume->is_repair();
+    const bool is_attached = !GetGuestHost(*volume).empty();
     status.set_attached_volume_count(status.attached_volume_count() + is_attached);
     status.set_moving_volume_count(status.moving_volume_count() + HasRetiringReplica(*volume));
     status.set_damaged_volume_count(status.damaged_volume_count() + (health.is_settled && health.has_damage));

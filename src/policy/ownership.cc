@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "policy/guest_hosts.h"
 #include "policy/layout_changes.h"
+#include "policy/owner_suspension.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -16,8 +17,9 @@ absl::Status CheckAttach(const pb::VolumeRecord& volume, const std::string& host
   };
   const std::string& owner = volume.owner_host();
   const bool has_guest = !owner.empty() && !volume.is_repair();
-  if ((kind == AttachKind::kGuest && has_guest) || (kind == AttachKind::kRepair && !owner.empty())) {
-    return refuse(fmt::format("is already attached to {}; detach it first, or use --takeover", owner));
+  const std::string holder = kind == AttachKind::kRepair ? owner : GetGuestHost(volume);
+  if ((kind == AttachKind::kGuest || kind == AttachKind::kRepair) && !holder.empty()) {
+    return refuse(fmt::format("is already attached to {}; detach it first, or use --takeover", holder));
   }
   if (kind != AttachKind::kStandby) return absl::OkStatus();
   if (!has_guest || volume.transition() == pb::VolumeRecord::DETACH) {
@@ -123,6 +125,7 @@ absl::Status AssignHost(pb::VolumeRecord& volume, const std::string& host, Attac
     }
     volume.set_owner_host(host);
     volume.set_is_repair(kind == AttachKind::kRepair);
+    if (kind != AttachKind::kRepair) volume.clear_suspended_host();
     volume.clear_standby_host();
     volume.clear_transition();
   }
@@ -153,7 +156,13 @@ void BeginDetach(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
 std::vector<std::string> ApplyDetachRequest(pb::VolumeRecord& volume, const std::string& host,
                                             uint64_t request_id, uint64_t unix_milliseconds) {
   std::vector<std::string> detached_hosts;
-  if (volume.is_repair() || WasRequestApplied(volume, request_id)) return detached_hosts;
+  if (WasRequestApplied(volume, request_id)) return detached_hosts;
+  const std::string suspended_host = GetSuspendedHost(volume);
+  if (host.empty() || host == volume.suspended_host()) {
+    if (!suspended_host.empty()) detached_hosts.push_back(suspended_host);
+    volume.clear_suspended_host();
+  }
+  if (volume.is_repair()) return detached_hosts;
   RememberRequest(volume, request_id);
   RetainGuestHosts(volume);
   const auto guest_hosts = volume.guest_hosts();

@@ -40,6 +40,12 @@ std::optional<RepairStep> PlanLayoutCleanup(const pb::VolumeRecord& volume, cons
   return RepairStep{.kind = Kind::kRemoveRetired};
 }
 
+std::optional<RepairStep> PlanOwnerResumption(const pb::VolumeRecord& volume, const Topology& topology) {
+  const std::string host = GetSuspendedHost(volume);
+  if (host.empty() || !topology.IsHostUp(host)) return std::nullopt;
+  return RepairStep{.kind = Kind::kResumeOwner, .host = host};
+}
+
 std::optional<RepairStep> PlanLocationUpdate(const pb::VolumeRecord& volume, const Topology& topology) {
   for (const auto& replica : volume.layout().replicas()) {
     const pb::ServerRecord* server = topology.FindServer(replica.server());
@@ -111,6 +117,7 @@ bool IsRepairActive(const pb::VolumeRecord& volume, const VolumeHealth& health, 
 std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, MonotonicTime current_time,
                                                    uint64_t unix_milliseconds) {
   outages_.ObserveTopology(fleet.topology, policy_, current_time);
+  absent_owners_.ObserveFleet(fleet, policy_.rebuild_delay, current_time);
   ObserveStuckReplicas(fleet, current_time);
   previous_histories_ = std::exchange(histories_, {});
   Topology topology = fleet.topology;  // Also counts the load of the steps planned so far.
@@ -123,7 +130,8 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
   for (const SharedVolume& volume : fleet.volumes) {
     if (!topology.IsVerified(*volume)) continue;
     const VolumeHealth health = AssessVolume(*volume, topology);
-    std::optional<RepairStep> step = PlanLocationUpdate(*volume, topology);
+    std::optional<RepairStep> step = PlanOwnerResumption(*volume, topology);
+    if (!step) step = PlanLocationUpdate(*volume, topology);
     if (!step) step = PlanLayoutCleanup(*volume, health, topology);
     if (!step) step = PlanRebuildCancellation(*volume, health, topology);
     if (!step) step = PlanReplacement(*volume, health, topology);
@@ -341,11 +349,12 @@ std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& 
                                                         const VolumeHealth& health, const Topology& topology,
                                                         MonotonicTime current_time,
                                                         uint64_t unix_milliseconds) {
+  const VolumeId volume_id = volume.layout().volume_id();
+  const bool is_unheld = volume.owner_host().empty() || absent_owners_.IsSuspensionDue(volume_id);
   // Attaching an unclean volume reconciles it, after which one replica suffices for its next attach.
-  const bool needs_mirror = volume.owner_host().empty() && CanAttach(volume, health) &&
+  const bool needs_mirror = is_unheld && CanAttach(volume, health) &&
                             (!IsUnwrittenSinceDetach(volume) || HasMirrorWork(volume, health));
   if (!volume.is_repair() && !needs_mirror) return std::nullopt;
-  const VolumeId volume_id = volume.layout().volume_id();
   RepairHistory& history = histories_[volume_id] = std::move(previous_histories_[volume_id]);
   if (volume.is_repair()) {
     if (!topology.IsHostUp(volume.owner_host()) ||
@@ -365,6 +374,7 @@ absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, u
                       record.hold_until_unix_milliseconds());
   };
   if (get_position(volume) != get_position(*step.volume) ||
+      (step.kind == Kind::kAttach && volume.generation() != step.volume->generation()) ||
       (step.kind == Kind::kRemoveStale && IsInSync(volume.membership(), step.replica.replica_id()))) {
     return absl::AbortedError(
         fmt::format("volume {} has changed since the step was planned", volume.layout().name()));
@@ -389,7 +399,11 @@ absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, u
     case Kind::kCancelMove:
       CancelMove(volume, step.replica.replica_id(), step.old_replica_id, unix_milliseconds);
       break;
+    case Kind::kResumeOwner:
+      SW_RETURN_IF_ERROR(ResumeOwner(volume, step.host, unix_milliseconds));
+      break;
     case Kind::kAttach:
+      if (!volume.owner_host().empty()) SuspendOwner(volume, unix_milliseconds);
       SW_RETURN_IF_ERROR(AssignHost(volume, step.host, AttachKind::kRepair, unix_milliseconds));
       break;
     case Kind::kDetach:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "policy/outage_tracker.h"
+#include "policy/owner_suspension.h"
 #include "policy/placement.h"
 #include "policy/volume_health.h"
 
@@ -14,7 +15,8 @@ struct RepairStep {
     kUpdateLocation,  // `replica` has a new address or disk index.
     kReplace,         // Create `replica` on its server first.
     kCancelMove,      // `replica` stays, and its stale replacement retires.
-    kAttach,          // Attach the detached volume to `host` for repair.
+    kAttach,          // Attach the volume to `host` for repair. This suspends an owner for guests.
+    kResumeOwner,     // The suspended `host` has returned.
     kDetach,          // The repair has ended or cannot continue.
     kForceDetach,     // The repair host is down, or makes no progress.
   };
@@ -73,6 +75,7 @@ class RepairPlanner {
   const ControlPolicy policy_;
   std::mt19937_64 random_;
   OutageTracker outages_;
+  AbsentOwnerTracker absent_owners_;
   absl::flat_hash_map<ReplicaId, MonotonicTime> stuck_start_times_;
   absl::flat_hash_set<ReplicaId> overdue_replica_ids_;  // Stuck for rebuild_delay.
   // Of this pass and of the previous one.

@@ -32,6 +32,7 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
     *summary.mutable_rolled_back_replica_ids() = disk.rolled_back_replica_ids();
     *summary.mutable_unconfirmed_volume_ids() = disk.unconfirmed_volume_ids();
     *summary.mutable_unprotected_replica_ids() = disk.unprotected_replica_ids();
+    *summary.mutable_abandoned_replica_ids() = disk.abandoned_replica_ids();
     *summary.mutable_damaged_replica_ids() = disk.damaged_replica_ids();
     summary.set_lacks_checksum_space(disk.lacks_checksum_space());
     summary.set_remapped_block_count(disk.remapped_block_count());

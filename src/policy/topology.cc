@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "policy/owner_suspension.h"
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
 
@@ -102,7 +103,7 @@ void Topology::CountVolume(const pb::VolumeRecord& volume, int sign) {
   }
   for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
     CountReplicaBytes(*replica, volume.layout().size_bytes(), sign);
-  for (const std::string& host : {volume.owner_host(), volume.standby_host()}) {
+  for (const std::string& host : {volume.owner_host(), volume.standby_host(), GetSuspendedHost(volume)}) {
     if (!host.empty()) host_volume_counts[host] += sign;
   }
 }

@@ -4,6 +4,7 @@
 
 #include "absl/strings/ascii.h"
 #include "policy/grants.h"
+#include "policy/owner_suspension.h"
 #include "protocol/disk_serial.h"
 #include "protocol/messages.h"
 
@@ -100,8 +101,8 @@ std::string DescribeWait(const pb::VolumeRecord& volume, const Topology& topolog
     const std::string& reason = volume.recovery().wait_reason();
     return "etcd was restored, and " + (reason.empty() ? "the volume is being verified" : reason);
   }
-  if (IsGuestHostDown(volume, topology, live_status))
-    return fmt::format("its host {} is down", volume.owner_host());
+  if (IsGuestHostDown(volume, topology, live_status) || !GetSuspendedHost(volume).empty())
+    return fmt::format("its host {} is down", GetGuestHost(volume));
   const Attachment* status = SelectStatus(volume, live_status);
   if (status != nullptr && !status->wait_reason().empty()) return status->wait_reason();
   if (status != nullptr && status->state() == Attachment::OPENING) return "the host is opening the replicas";
@@ -164,11 +165,9 @@ void DescribeReplica(const ReplicaAssessment& health, Replica& replica) {
 }
 
 void DescribeHosts(const pb::VolumeRecord& volume, const Topology& topology, Volume& description) {
-  if (volume.is_repair()) {
-    description.set_repair_host(volume.owner_host());
-  } else if (!volume.owner_host().empty()) {
-    *description.mutable_attachment() = DescribeEndpoint(volume.layout(), volume.owner_host(), topology);
-  }
+  if (volume.is_repair()) description.set_repair_host(volume.owner_host());
+  if (const std::string host = GetGuestHost(volume); !host.empty())
+    *description.mutable_attachment() = DescribeEndpoint(volume.layout(), host, topology);
   if (!volume.standby_host().empty()) {
     *description.mutable_standby() = DescribeEndpoint(volume.layout(), volume.standby_host(), topology);
     *description.mutable_standby_refused_process_ids() = volume.standby_refused_process_ids();
@@ -207,6 +206,7 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
   if (IsGuestHostDown(volume, topology, live_status)) health.state = Volume::STALLED;
   health.is_settled = health.state == Volume::HEALTHY;
   if (health.is_settled && health.has_damage) health.state = Volume::DEGRADED;
+  if (!GetSuspendedHost(volume).empty()) health.state = Volume::STALLED;
   for (ReplicaAssessment& replica : health.replicas) {
     replica.awaits_repair =
         !health.has_damage && ContainsId(topology.GetDiskReport(*replica.location).damaged_replica_ids(),

@@ -252,6 +252,7 @@ class DiskServiceImpl final : public DiskService {
         report.add_replica_allocated_mib(AlignUp(allocated_bytes, kMiB) / kMiB);
       }
       if (!replica->min_generation()) report.add_unconfirmed_volume_ids(replica->metadata().volume_id());
+      if (replica->IsAbandoned()) report.add_abandoned_replica_ids(replica_id);
       if (replica->IsOpen()) report.set_open_replica_count(report.open_replica_count() + 1);
       (replica->metadata().rolled_back() ? *report.mutable_rolled_back_replica_ids() : intact_ids)
           .Add(replica_id);

@@ -44,6 +44,9 @@ class LocalReplica {
   // Must precede its acknowledgement.
   void RecordWriteSuccess();
   bool IsOpen() const { return is_open_; }
+  // True if no host has or awaits a stream, and none needs to compare its write marks with this mount any
+  // more.
+  bool IsAbandoned() const { return !end_handler_ && (is_checked_ || IsWrittenSinceMount()); }
   bool IsCurrentStream(const pb::StreamId& stream) const { return is_open_ && IsLatestStream(stream); }
   // No host with a lower generation may open the replica. Absent while it is *unconfirmed*: the disk may have
   // lost a fence, so no host may open it at all.

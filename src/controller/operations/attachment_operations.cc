@@ -7,6 +7,7 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/restore_operations.h"
 #include "policy/etcd_restart.h"
+#include "policy/owner_suspension.h"
 #include "policy/ownership.h"
 #include "policy/serial_assignment.h"
 
@@ -126,7 +127,8 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
   SW_RETURN_IF_ERROR(context.cache.ReadIndex(
       [&](const FleetIndex& index) { return CheckCleanFlagCurrent(volume, index.topology()); }));
   const auto displaces_owner = [&](const pb::VolumeRecord& current) {
-    return (request.takeover() || (current.is_repair() && !request.standby())) &&
+    return (request.takeover() ||
+            (current.is_repair() && !request.standby() && GetGuestHost(current).empty())) &&
            current.owner_host() != request.host() && current.standby_host().empty() &&
            !WasRequestApplied(current, request.request_id());
   };
@@ -151,9 +153,8 @@ absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
   };
   if (!request.host().empty() && !context.cache.ReadIndex(is_host_known))
     return MakeNotFoundError("host", request.host());
-  const std::string& owner = original.owner_host();
-  const bool has_guest = !owner.empty() && !original.is_repair();
-  if (has_guest && !request.force() && !WasRequestApplied(original, request.request_id()) &&
+  const std::string owner = GetGuestHost(original);
+  if (!owner.empty() && !request.force() && !WasRequestApplied(original, request.request_id()) &&
       (request.host().empty() || request.host() == owner)) {
     SW_RETURN_IF_ERROR(RequireHostAnswers(context, owner, "use --force to detach without it"));
     if (request.host() == owner && !original.standby_host().empty()) {

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
+#include "controller/operations/attachment_operations.h"
 #include "policy/layout_changes.h"
 #include "service/parallel.h"
 
@@ -26,7 +27,11 @@ void AddStepEvents(const ControllerContext& context, const RepairStep& step, Tra
                                             .volume = name,
                                             .server = step.replica.server(),
                                             .detail = step.reason}));
+  } else if (step.kind == RepairStep::Kind::kResumeOwner) {
+    transaction.events.push_back(MakeEvent({.kind = "owner_resumed", .volume = name, .host = step.host}));
   } else if (step.kind == RepairStep::Kind::kAttach) {
+    if (const std::string& owner = step.volume->owner_host(); !owner.empty())
+      transaction.events.push_back(MakeEvent({.kind = "owner_suspended", .volume = name, .host = owner}));
     transaction.events.push_back(MakeEvent({.kind = "repair_attached", .volume = name, .host = step.host}));
   }
   const pb::VolumeRecord& volume = transaction.value.volume();
@@ -73,6 +78,16 @@ IdList LabelReplicas(const ControllerContext& context, const pb::VolumeRecord& v
 absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& context, const RepairStep& step,
                                                    uint64_t request_id) {
   const pb::VolumeLayout& layout = step.volume->layout();
+  if (step.kind == RepairStep::Kind::kResumeOwner && step.volume->is_repair()) {
+    // After a clean detach, the owner needs only one replica.
+    SW_RETURN_IF_ERROR(EndRepairAttachment(context, layout.name()));
+    SW_ASSIGN_OR_RETURN(const pb::VolumeRecord detached, context.store.ReadVolume(layout.name()));
+    if (detached.is_repair())
+      return absl::AbortedError(fmt::format("volume {} has another repair", layout.name()));
+    RepairStep next_step = step;
+    next_step.volume = std::make_shared<const pb::VolumeRecord>(detached);
+    return ExecuteRepairStep(context, next_step, request_id);
+  }
   const bool adds_replica = step.kind == RepairStep::Kind::kReplace;
   Reservation reservation;
   if (adds_replica) {

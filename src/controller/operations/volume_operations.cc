@@ -12,6 +12,7 @@
 #include "policy/etcd_restart.h"
 #include "policy/layout_changes.h"
 #include "policy/maintenance.h"
+#include "policy/owner_suspension.h"
 #include "policy/ownership.h"
 #include "policy/restore_progress.h"
 #include "protocol/messages.h"
@@ -158,9 +159,9 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
   };
   const auto erase_record = [&](pb::VolumeRecord& volume, Transaction& transaction) {
     if (!is_selected(volume)) return absl::OkStatus();
-    if (!volume.owner_host().empty() && !volume.is_repair()) {
+    if (const std::string host = GetGuestHost(volume); !host.empty()) {
       return absl::FailedPreconditionError(
-          fmt::format("volume {} is attached to {}; detach it first", request.name(), volume.owner_host()));
+          fmt::format("volume {} is attached to {}; detach it first", request.name(), host));
     }
     for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
       transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));

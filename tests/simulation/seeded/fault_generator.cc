@@ -29,6 +29,7 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
       {"fault.pause_server", &FaultGenerator::PauseServer},
       {"fault.pause_host", &FaultGenerator::PauseHost},
       {"fault.cut_host_power", &FaultGenerator::CutHostPower},
+      {"fault.lose_host_for_long", &FaultGenerator::LoseHostForLong},
       {"fault.cut_all_power", &FaultGenerator::CutAllPower},
       {"fault.partition_data_path", &FaultGenerator::PartitionDataPath},
       {"fault.partition_controller", &FaultGenerator::PartitionController},

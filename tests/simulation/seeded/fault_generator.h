@@ -94,6 +94,8 @@ class FaultGenerator {
   bool PauseHost() { return PauseNode(DrawHost()); }
   bool CutHostPower();
   bool CutAllPower();
+  // Long enough for the suspension of its volumes, if rebuild_delay is short.
+  bool LoseHostForLong();
   bool PartitionDataPath();
   bool PartitionController();
   bool ResetConnections();

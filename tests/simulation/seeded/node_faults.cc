@@ -32,6 +32,28 @@ bool FaultGenerator::CutHostPower() {
   return !AreMarksNeeded(world_) && StopNode(DrawHost(), /*loses_power=*/true);
 }
 
+bool FaultGenerator::LoseHostForLong() {
+  SimulatedHost& host = DrawHost();
+  const Duration duration = random_.DrawDuration(5s, 12s);
+  if (random_.DrawBool()) {
+    host.Crash();
+    ScheduleEnd(duration, [&host] { host.Start(); });
+    return true;
+  }
+  // Its guests keep running, and each path returns at its own time.
+  const auto cut_path = [&](SimulatedNode& peer) {
+    world_.SetBlocked(host, peer, true);
+    ScheduleEnd(duration + random_.DrawLogDuration(1ms, 2s),
+                [this, &host, &peer] { world_.SetBlocked(host, peer, false); });
+  };
+  cut_path(world_.controller());
+  for (SimulatedServer& server : world_.servers()) {
+    cut_path(server);
+    world_.network().ExpireConnections(host.name(), server.name());
+  }
+  return true;
+}
+
 bool FaultGenerator::CutAllPower() {
   if (AreMarksNeeded(world_)) return false;
   for (SimulatedHost& host : world_.hosts()) StopNode(host, /*loses_power=*/true);

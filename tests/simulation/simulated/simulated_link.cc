@@ -66,6 +66,7 @@ Duration SimulatedLink::DrawLatency() const {
 }
 
 bool SimulatedLink::CanReach(int side) const {
+  if (has_expired_) return true;
   return !drops_segments_ && network_.IsReachable(sides_[1 - side].node, sides_[side].node);
 }
 
@@ -107,6 +108,12 @@ void SimulatedLink::Reset(const char* reason) {
     sides_[side].inbound.clear();
     QueueEndOfStream(side);
   }
+}
+
+void SimulatedLink::Expire() {
+  has_expired_ = true;
+  Reset("connection timed out");
+  Retry();
 }
 
 void SimulatedLink::LosePower(const std::string& node) {

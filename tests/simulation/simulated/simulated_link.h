@@ -24,6 +24,8 @@ class SimulatedLink : public std::enable_shared_from_this<SimulatedLink> {
   // Continues whatever an unreachable node has held up.
   void Retry();
   void Reset(const char* reason);
+  // As Reset, but each end notices it by itself.
+  void Expire();
   bool IsOpen() const { return sides_[kClientSide].loop != nullptr; }
   void DropAllSegments() { drops_segments_ = true; }
   void LosePower(const std::string& node);
@@ -69,6 +71,7 @@ class SimulatedLink : public std::enable_shared_from_this<SimulatedLink> {
   std::optional<DiskId> handshake_disk_id_;  // Set until the handshake ends.
   const char* reset_reason_ = nullptr;
   bool drops_segments_ = false;
+  bool has_expired_ = false;
 };
 
 }  // namespace sidewinder

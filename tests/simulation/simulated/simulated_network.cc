@@ -29,6 +29,12 @@ void SimulatedNetwork::ResetConnections(const std::string& first_node, const std
   }
 }
 
+void SimulatedNetwork::ExpireConnections(const std::string& first_node, const std::string& second_node) {
+  for (const auto& link : ListLinks()) {
+    if (link->Joins(first_node, second_node)) link->Expire();
+  }
+}
+
 void SimulatedNetwork::SilenceConnection(const std::string& first_node, const std::string& second_node,
                                          size_t index) {
   auto links = ListLinks();

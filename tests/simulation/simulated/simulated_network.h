@@ -63,6 +63,8 @@ class SimulatedNetwork {
   // and closes both of its ends.
   void ResetConnections(const std::string& first_node, const std::string& second_node,
                         double probability = 1);
+  // The same for all of them, and even while the path is blocked, as at the end of the keepalive timeout.
+  void ExpireConnections(const std::string& first_node, const std::string& second_node);
   // One open connection between the two nodes delivers nothing from now on. `index` counts from the oldest.
   void SilenceConnection(const std::string& first_node, const std::string& second_node, size_t index);
 
