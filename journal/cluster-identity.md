@@ -38,6 +38,9 @@ and a host never gives up a volume for it.
 
 A node takes its id only from a heartbeat reply, that is, from an address in its own configuration. Taking it from a controller's call would hand an empty node to whichever cluster once had its
 address. But the first attach follows the first creation within milliseconds, so such a call triggers a heartbeat and waits for it.
+The opposite order was overlooked at first. With concurrent first creations, a server can learn the id while a call without one is on its way, and then refuses it. That is the likely cause of one failed creation in a test,
+which 40 further clusters did not reproduce.
+A controller without an id now reads etcd after such a refusal, and repeats the call.
 
 A rebooted server cannot let its disks vote: a single swapped disk is a majority of one, and a mount writes a checkpoint. It reads the superblocks, sends their ids, and mounts once a controller has answered.
 That costs no availability, because its replicas [already wait for a controller](fence-generations.md) after a reboot. A daemon that only restarts finds the id in `run_directory`.

@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "absl/strings/match.h"
+
 namespace sidewinder {
 namespace {
 
@@ -32,6 +34,10 @@ std::string DescribeClusterMismatch(const std::string& subject, ClusterId cluste
                                     const std::string& owner) {
   return fmt::format("{} has cluster_id={}, but {} has cluster_id={}", subject, FormatClusterId(cluster_id),
                      owner, FormatClusterId(GetClusterId()));
+}
+
+bool IsClusterMismatch(const absl::Status& status) {
+  return absl::StrContains(status.message(), " has cluster_id=");
 }
 
 }  // namespace sidewinder

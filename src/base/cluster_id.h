@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "absl/status/status.h"
 #include "base/types.h"
 
 // The cluster to which this process belongs; see journal/cluster-identity.md. Thread-safe.
@@ -20,5 +21,7 @@ std::string FormatClusterId(ClusterId cluster_id);
 // process.
 std::string DescribeClusterMismatch(const std::string& subject, ClusterId cluster_id,
                                     const std::string& owner);
+// True if the message of `status` has such a description.
+bool IsClusterMismatch(const absl::Status& status);
 
 }  // namespace sidewinder

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/cluster_id.h"
 #include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "controller/access_authority.h"
@@ -45,10 +46,13 @@ absl::StatusOr<Reply> NodeClient::CallNode(const Identity& node, NodeMethod meth
   if (address.empty()) address = GetAddress(node);
   if (address.empty()) return MakeNotFoundError(GetRoleName(node.role), node.name);
   Reply reply;
-  const ClusterId cluster_id =
-      cache_.ReadIndex([](const FleetIndex& index) { return index.topology().cluster.cluster_id(); });
-  const absl::Status status =
-      transport_.SendCall({node, address, method, request, reply, timeout, cluster_id});
+  NodeCall call{node, address, method, request, reply, timeout, cache_.GetClusterId()};
+  absl::Status status = transport_.SendCall(call);
+  // The cluster may have got its id just now, and the node before this controller.
+  if (call.cluster_id == 0 && IsClusterMismatch(status) && cache_.SynchronizeWithEtcd()) {
+    call.cluster_id = cache_.GetClusterId();
+    if (call.cluster_id != 0) status = transport_.SendCall(call);
+  }
   reply.DiscardUnknownFields();  // Parts of it may be stored; see policy/node_claims.h.
   if (status.ok()) return reply;
   return absl::Status(status.code(), fmt::format("{} {}{}: {}", GetRoleName(node.role), node.name,

@@ -261,8 +261,8 @@ def test_foreign_server_at_a_reused_address_changes_nothing(start_written_cluste
     check_content(cluster, OLD_DATA)
 
 
-def test_controllers_agree_on_one_id(start_cluster):
-    cluster = start_cluster(**{**OPTIONS, "servers": 4, "controllers": 3})
+def test_concurrent_first_creations_succeed_and_agree_on_one_id(start_cluster):
+    cluster = start_cluster(**{**OPTIONS, "controllers": 3})
     cluster.create_attached_volumes(8, "1M")
     events = list_events(cluster, "cluster_id_created")
     assert [event["detail"] for event in events] == [f"cluster_id={get_cluster_id(cluster)}"]

@@ -11,10 +11,6 @@ namespace {
 // The search after a restore waits only for servers. This leaves the hosts time to present their id too.
 constexpr uint64_t kCreationDelayAfterRestoreSeconds = 10;
 
-ClusterId GetCachedClusterId(const FleetCache& cache) {
-  return cache.ReadIndex([](const FleetIndex& index) { return index.topology().cluster.cluster_id(); });
-}
-
 // Has no effect if etcd has an id, so that of several controllers the first one wins.
 absl::Status StoreClusterId(const ControllerContext& context, ClusterId cluster_id, const char* event_kind) {
   const auto store = [&](Transaction& transaction) {
@@ -58,7 +54,7 @@ bool IsLostClusterId(const ControllerContext& context, const ClusterClaim& claim
 }  // namespace
 
 ClusterId FindClusterId(const FleetCache& cache) {
-  BindClusterId(GetCachedClusterId(cache));
+  BindClusterId(cache.GetClusterId());
   return GetClusterId();
 }
 
@@ -79,7 +75,7 @@ absl::Status CheckClusterClaim(const ControllerContext& context, const ClusterCl
 }
 
 absl::Status CreateClusterIdIfDue(const ControllerContext& context, const std::string& server) {
-  if (GetCachedClusterId(context.cache) != 0) return absl::OkStatus();
+  if (context.cache.GetClusterId() != 0) return absl::OkStatus();
   SW_RETURN_IF_ERROR(context.cache.CheckReady());
   if (GetClusterId() != 0) return StoreClusterId(context, GetClusterId(), "cluster_id_recovered");
   // A pending search or an unconfirmed restart means that etcd may be older than an id that nodes hold.
@@ -104,7 +100,7 @@ absl::Status CreateClusterIdIfDue(const ControllerContext& context, const std::s
 
 // After a failure, the next heartbeats do the same.
 void BindFirstVolume(const ControllerContext& context, const std::string& volume_name) {
-  if (GetCachedClusterId(context.cache) != 0) return;
+  if (context.cache.GetClusterId() != 0) return;
   const SharedVolume volume =
       context.cache.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(volume_name); });
   if (!volume) return;

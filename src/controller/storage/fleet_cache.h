@@ -30,6 +30,9 @@ class FleetCache {
   SharedVolume FindVolumeById(VolumeId volume_id) const {
     return ReadIndex([&](const FleetIndex& index) { return index.FindVolumeById(volume_id); });
   }
+  ClusterId GetClusterId() const {
+    return ReadIndex([](const FleetIndex& index) { return index.topology().cluster.cluster_id(); });
+  }
   uint64_t GetRestoreId() const {
     return ReadIndex([](const FleetIndex& index) { return index.topology().cluster.restore_id(); });
   }

@@ -291,11 +291,19 @@ TEST_F(RestoreScenarioTest, ResizeThatReachesTheHostAfterTheVerificationIsKept) 
 TEST_F(RestoreScenarioTest, ServingOwnerDoesNotProveTheSize) {
   const uint64_t size_bytes = world_.config().volume_size + kMiB;
   world_.RunFor(2s);
-  world_.SetBlocked(world_.controller(), host0_, true);
   world_.controller().ResizeVolume(kVolumeId, size_bytes);
+  // The owner answers at the start of the resize, and then misses it.
+  const auto has_grown_label = [&] {
+    pb::ReplicaLabel label;
+    return label.ParseFromString(server0_.ListReplicas().replicas(0).label()) &&
+           label.size_bytes() == size_bytes;
+  };
+  ASSERT_TRUE(world_.scheduler().RunUntil(has_grown_label, 1s));
+  world_.SetBlocked(world_.controller(), host0_, true);
   world_.RunFor(100ms);
   world_.controller().Crash();
   world_.RunFor(10s);
+  ASSERT_EQ(GetStatus().assignment().layout().size_bytes(), world_.config().volume_size);
   const auto set_servers_blocked = [&](bool is_blocked) {
     for (SimulatedServer& server : world_.servers())
       world_.SetBlocked(world_.controller(), server, is_blocked);
