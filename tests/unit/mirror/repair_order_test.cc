@@ -76,7 +76,8 @@ TEST_F(RepairOrderTest, MoveReadsFromTheReplicaThatStays) {
   FillVolume(1);
   MoveToServer5(1, "server0");
   WaitForCopy(1);
-  EXPECT_EQ(server0_.GetReport().resync_bytes_total(), 0u);
+  EXPECT_EQ(server0_.GetReport().disks(0).resync_bytes_total(), 0u);
+  EXPECT_GE(server1_.GetReport().disks(0).resync_bytes_total(), kDataSize);
   ExpectEqualReplicas();
 }
 
