@@ -20,6 +20,8 @@ constexpr Duration kHedgeBudgetLifetime = 10s;
 constexpr Duration kMaxRankedLatency = 400ms;
 constexpr Duration kQueuedReadCost = 5ms;
 constexpr int kMaxUnqueuedReadCount = 8;
+// A short queue is split too if its replies are this far apart. A faster replica gains more from batching.
+constexpr Duration kMinSplitReadInterval = 1ms;
 // One read in this many goes to the slower replica, to keep its latency estimate current. A disk that its
 // server reports as slow needs none.
 constexpr uint64_t kExplorationInterval = 64;
@@ -27,6 +29,12 @@ constexpr uint64_t kExplorationInterval = 64;
 Duration GetQueueCost(const Replica& replica) {
   return std::max(kQueuedReadCost, replica.health.read_interval()) *
          std::max(replica.link.CountRequests(CreditClass::kRead) - kMaxUnqueuedReadCount, 0);
+}
+
+Duration GetShortQueueCost(const Replica& replica) {
+  const Duration interval = std::min(replica.health.read_interval(), kQueuedReadCost);
+  if (interval < kMinSplitReadInterval) return 0s;
+  return interval * std::min(replica.link.CountRequests(CreditClass::kRead), kMaxUnqueuedReadCount);
 }
 
 // Zero for a replica without outstanding reads. A single late read does not raise it.
@@ -46,10 +54,10 @@ Replica* ReadRouter::SelectReplica(const FrameHeader& request, ReplicaMask exclu
     const Duration disk_latency = replica->health.disk_latency();
     const Duration typical_latency = std::max(disk_latency, replica->health.GetMedianReadLatency());
     const Duration oldest_age = replica->link.GetOldestRequestAge(CreditClass::kRead);
-    const Duration cost =
-        is_exploring && oldest_age == 0s && disk_latency == 0s
-            ? -typical_latency
-            : std::max(typical_latency, std::min(oldest_age, kMaxRankedLatency)) + GetQueueCost(*replica);
+    const Duration cost = is_exploring && oldest_age == 0s && disk_latency == 0s
+                              ? -typical_latency
+                              : std::max(typical_latency, std::min(oldest_age, kMaxRankedLatency)) +
+                                    GetShortQueueCost(*replica) + GetQueueCost(*replica);
     if (cost < best_cost) {
       best_cost = cost;
       best_replica = replica;
