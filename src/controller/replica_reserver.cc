@@ -32,14 +32,16 @@ absl::StatusOr<std::vector<Reservation>> ReplicaReserver::ReserveReplicas(
 
 absl::StatusOr<Reservation> ReplicaReserver::ReserveLocation(const pb::VolumeLayout& layout,
                                                              const pb::ReplicaLocation& replica,
-                                                             const pb::ReplicaLocation& source) {
+                                                             const pb::ReplicaLocation& source,
+                                                             bool ignores_overcommit_limit) {
   const std::lock_guard lock(mutex_);
   const std::vector<Reservation> pending = ListReservations();
   for (const Reservation& reservation : pending) {
     if (reservation->location.replica_id() == replica.replica_id()) return reservation;
   }
   SW_RETURN_IF_ERROR(cache_.ReadIndex([&](const FleetIndex& index) {
-    return MakePlacer(index, pending).CheckNewReplica({replica, layout.size_bytes(), source});
+    return MakePlacer(index, pending)
+        .CheckNewReplica({replica, layout.size_bytes(), source, ignores_overcommit_limit});
   }));
   return AddReservation({{replica, layout.size_bytes(), source}, layout.volume_id(), layout.size_bytes()});
 }

@@ -26,7 +26,8 @@ class ReplicaReserver {
   // Reserves the space of `replica`, a copy of `source` for `layout` whose disk is already chosen.
   absl::StatusOr<Reservation> ReserveLocation(const pb::VolumeLayout& layout,
                                               const pb::ReplicaLocation& replica,
-                                              const pb::ReplicaLocation& source);
+                                              const pb::ReplicaLocation& source,
+                                              bool ignores_overcommit_limit = false);
   // Reserves `added_bytes` on the disk of each replica of `volume`, which already has its new size.
   absl::StatusOr<std::vector<Reservation>> ReserveGrowth(const pb::VolumeRecord& volume,
                                                          uint64_t added_bytes);

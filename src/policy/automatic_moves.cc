@@ -41,6 +41,7 @@ using PlannedDisk = MovePlan::Disk;
 struct MoveRule {
   pb::MoveCause cause;
   MoveLimits limits;
+  bool ignores_overcommit_limit = false;
   // Each returns nothing for an unsuitable candidate. The highest rank goes first.
   std::optional<double> (*rank_source)(const PlannedDisk& disk);
   std::optional<double> (*rank_replica)(const MovePlan& plan, const PlannedDisk& source,
@@ -81,6 +82,18 @@ constexpr MoveRule kFullDiskRule{
           const double max_fraction = std::min(source.GetExpectedFraction() - kSpaceMargin, 1.0);
           return RankIf(!target.IsNearlyFull(space, max_fraction), RankByFreeSpace(target, space));
         }};
+
+// The overcommit limit exists to keep disks from filling, so it yields if nothing else relieves one.
+constexpr MoveRule kLastResortRule{.cause = pb::MOVE_CAUSE_FULL_DISK,
+                                   .limits = {1, 16, 0.05, 8},
+                                   .ignores_overcommit_limit = true,
+                                   .rank_source =
+                                       [](const PlannedDisk& disk) {
+                                         return RankIf(disk.IsNearlyFull({}, kFullDiskFraction),
+                                                       disk.GetExpectedFraction());
+                                       },
+                                   .rank_replica = kFullDiskRule.rank_replica,
+                                   .rank_target = kFullDiskRule.rank_target};
 
 constexpr MoveRule kFlappingDiskRule{
     .cause = pb::MOVE_CAUSE_FLAPPING_DISK,
@@ -207,6 +220,7 @@ class MoveRulePass {
   const PlannedDisk* ChooseTarget(const PlannedDisk& source, const MovePlan::Replica& replica) const {
     PlacementRequest request = MakeReplacementRequest(*replica.volume, replica.location->replica_id());
     request.max_allocated_fraction = kFullDiskFraction;  // Each rule has its own limit.
+    request.ignores_overcommit_limit = rule_.ignores_overcommit_limit;
     request.excluded_disk_ids.push_back(source.report->disk_id());
     for (const pb::VolumeRecord::FailedTarget& failed : replica.volume->failed_targets()) {
       if (unix_milliseconds_ < failed.unix_milliseconds() + kFailedTargetDelay / 1ms)
@@ -250,7 +264,7 @@ std::vector<const MoveRule*> ListTriggeredRules(const Topology& topology, const 
     }
   }
   std::vector<const MoveRule*> rules;
-  if (has_full_disk) rules.push_back(&kFullDiskRule);
+  if (has_full_disk) rules = {&kFullDiskRule, &kLastResortRule};
   if (AreRebuildsSuspended(topology, policy)) return rules;
   if (has_flapping_disk) rules.push_back(&kFlappingDiskRule);
   if (hot_disk_count > 0 && hot_disk_count <= kMaxHotDiskFraction * disk_count)

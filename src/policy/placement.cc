@@ -129,7 +129,8 @@ bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& d
          !IsDiskDraining(server, disk.disk_id()) &&
          std::ranges::count(request.excluded_disk_ids, disk.disk_id()) == 0 &&
          disk.allocated_bytes() < request.max_allocated_fraction * disk.capacity_bytes() &&
-         IsWithinOvercommitLimit(server, disk, request.size_bytes) && HasRoomForData(server, disk, request);
+         (request.ignores_overcommit_limit || IsWithinOvercommitLimit(server, disk, request.size_bytes)) &&
+         HasRoomForData(server, disk, request);
 }
 
 // A copy must leave room for the writes of the disk's other replicas, unless these cannot fill it.
@@ -188,7 +189,7 @@ absl::Status Placer::CheckSpace(const pb::ReplicaLocation& replica, uint64_t add
 }
 
 absl::Status Placer::CheckNewReplica(const PendingReplica& replica) const {
-  SW_RETURN_IF_ERROR(CheckSpace(replica.location, replica.size_bytes));
+  if (!replica.ignores_overcommit_limit) SW_RETURN_IF_ERROR(CheckSpace(replica.location, replica.size_bytes));
   const pb::ServerRecord* server = topology_.FindServer(replica.location.server());
   const pb::DiskReport& disk = topology_.GetDiskReport(replica.location);
   if (server == nullptr ||

@@ -21,6 +21,7 @@ struct PlacementRequest {
   pb::ReplicaLocation source;                // Of the replica's data. Empty for a new volume.
   std::vector<std::string> avoided_servers;  // Used only if no other server fits.
   double max_allocated_fraction = kMaxPlacementAllocatedFraction;
+  bool ignores_overcommit_limit = false;
 };
 
 // A replica that has been placed and is not yet in a layout.
@@ -28,6 +29,7 @@ struct PendingReplica {
   pb::ReplicaLocation location;
   uint64_t size_bytes = 0;
   pb::ReplicaLocation source;  // As in PlacementRequest.
+  bool ignores_overcommit_limit = false;
 };
 
 // The constraints on a replacement for `old_replica_id`. It may share a server with the replica that it

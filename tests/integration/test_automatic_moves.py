@@ -13,9 +13,9 @@ def list_move_reasons(cluster):
     return {event["detail"].partition(": ")[2] for event in list_events(cluster, "replica_move_started")}
 
 
-def start_overcommitted_cluster(start_cluster):
+def start_overcommitted_cluster(start_cluster, **options):
     """vol0 to vol2 can together overfill the disks of server0 and server1. Two more servers are empty."""
-    cluster = start_cluster(servers=4, disks_per_server=1, disk_size="512M")
+    cluster = start_cluster(servers=4, disks_per_server=1, disk_size="512M", **options)
     return cluster, cluster.create_attached_volumes(3, "160M", lambda index: ("server0", "server1"))
 
 
@@ -26,7 +26,8 @@ def write_mib(uris, offset_mib):
 
 
 def test_no_write_fails_on_disks_that_would_fill(start_cluster):
-    cluster, uris = start_overcommitted_cluster(start_cluster)
+    cluster, uris = start_overcommitted_cluster(start_cluster, set=["controller.overcommit_ratio=1.25"])
+    cluster.create_volume("unwritten", "480M", ("server2", "server3"))  # Any move passes the limit.
     assert cluster.list_servers()["server0"]["capacity_bytes"] < 3 * 160 * MIB
     for offset_mib in range(160):
         write_mib(uris.values(), offset_mib)

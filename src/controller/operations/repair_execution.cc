@@ -92,8 +92,9 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
   Reservation reservation;
   if (adds_replica) {
     SW_ASSIGN_OR_RETURN(reservation,
-                        context.reserver.ReserveLocation(layout, step.replica,
-                                                         GetCopySource(*step.volume, step.old_replica_id)));
+                        context.reserver.ReserveLocation(
+                            layout, step.replica, GetCopySource(*step.volume, step.old_replica_id),
+                            /*ignores_overcommit_limit=*/step.cause == pb::MOVE_CAUSE_FULL_DISK));
     if (const absl::Status status = CreateReplacement(context, step); !status.ok()) {
       DiscardReplica(context, layout.volume_id(), step.replica);
       return status;

@@ -40,6 +40,16 @@ TEST(AutomaticMovesTest, GrowingDisksAreRelievedBeforeTheyFill) {
   EXPECT_GT(paused.max_allocated_fraction, 1);
 }
 
+TEST(AutomaticMovesTest, OvercommitLimitYieldsOnlyToADiskThatWouldFill) {
+  ModeledFleet model = MakePairedFleet(5, 400 * kGiB, {.allocated_bytes = 185 * kGiB});
+  model.RunFor(1h);
+  EXPECT_THAT(model.moves, IsEmpty());
+  model.guests[0].growth_bytes_per_second = 5 * kMiB;
+  model.RunFor(24h);
+  EXPECT_THAT(model.moves, SizeIs(2));
+  EXPECT_LT(model.max_allocated_fraction, 1);
+}
+
 TEST(AutomaticMovesTest, ShortBurstOfWritesMovesNothing) {
   ModeledFleet model = MakePairedFleet(3, 400 * kGiB, {.allocated_bytes = 230 * kGiB});
   model.RunFor(10min);
