@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "policy/topology.h"
 
 // The model of a disk that placement, `rebalance` and automatic moves share.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "policy/control_policy.h"
 #include "policy/topology.h"
