@@ -49,17 +49,24 @@ The first test of the stalled connection paused two servers to hold a read, and 
 ## An undone migration
 
 A destination that had written was a second writer, so its queued writes overwrote a resumed source. `ResumeDetector` now revokes it when the source writes again. A mistake there revokes the live VM,
-so the rules went into `tests/model/client_fencing_model_test.cc` first: 445,039 states in 0.6 s, with nine planted bugs.
+so the rules went into `tests/model/client_fencing_model_test.cc` first: 3.6 million states in 6 s, with ten planted bugs. Only NBD needs it, since a stopping vhost-user VM leaves its requests in the rings.
 
-| Choice | Reason |
+| Mechanism | The hosts are in contact throughout, or only the destination's daemon dies after its write | A partition, or a restart of either daemon, around the destination's first write |
+| --- | --- | --- |
+| 2.0.1 | Overwrites | Not run |
+| A VM's sources are the peer's VMs at its first connection. The source's host learns of the destination's first write from an exchange, and then watches the source. | Protects | Overwrites in four of four cases |
+| **Chosen:** each host stores the assignment sequences at which its VM first wrote and last resumed. A VM is revoked if it started between the peer's two. | Protects | Protects in all four |
+
+The first mechanism passed its model, because that model's safety property excused a late report. Writing the row of known issues for that excuse showed that it was a loss of acknowledged data.
+The sequences need neither contact nor a clock, and no list of sources. Comparing the ages of the two writes was rejected: a message's delay makes the source's write look later, which is the unsafe direction.
+
+| Rule | Reason |
 | --- | --- |
-| The source's host decides, from one report of the destination's first write | It needs no clock, and survives an outage of the destination's daemon. Comparing the ages of the two writes errs in the unsafe direction, since a message's delay makes the source's write look later. |
-| The report follows the write's submission, not its acknowledgement | The first version waited for the acknowledgement. Behind a frozen disk the source would resume before it. |
-| The source must be idle, on a standby, at that report | Otherwise a terminated VM that drains its queue revokes the successor that was booted on the standby. The model finds that in 11 steps. |
-| Sources are fixed at the first connection | If a reconnect selects them, the source takes its destination for its source. The model finds that too. |
-| The source's host keeps the volume until the peer has the revocation | The first version made the destination ask before each handover. That delayed a live VM in a partition, and still raced with a partition that began after the answer. |
-| A reconnect of the source ends its right to revoke | The model finds no violation without this rule, so it is only caution. |
-| Only NBD | A stopping vhost-user VM leaves its requests in the rings. |
+| A VM starts at its first write's submission, not its acknowledgement | Behind a frozen disk, the source would resume before it. |
+| A VM resumes when its write runs, not when it arrives | A write that is held under the same sequence may be older than the other VM's. |
+| A VM that is busy when its host gives up the volume does not resume | Otherwise a terminated VM that empties its queue revokes the successor that was booted on the standby. |
+| A VM whose first write arrives while the peer holds one is never revoked | The model found the same loss of the live VM without it, in 12 steps, after I had argued it away by timing. |
+| The source's host keeps the volume until the peer has answered | A first version made the destination ask before each handover. That delayed a live VM in a partition, and still raced with a partition that began after the answer. |
 
 Two further cases of [bug-terminated-destination-write.md](bug-terminated-destination-write.md) needed other means:
 
@@ -82,6 +89,5 @@ A handover used to compare counts of requests to decide whether only such writes
 | A daemon outside the clients' PID namespace has an absent client, and a new one writes | A terminated VM and its successor | An idle VM and a tool, or two tools | It sees neither names nor exits. Nobody is revoked without a detach. |
 | A release before 2.0.1 served a VM that a takeover has replaced, and the VM connects | It reconnects, and repeats a write. | It hot-plugs the disk. | NBD has no mark of a reconnect, and no record exists. The changelog says to stop such a VM. |
 | A VM writes on a standby after an outage of its daemon, and the owner has written meanwhile | The migration has completed. | It was undone. | The write waits for the operator's detach. |
-
-**Not closed:** the source's host must learn of the destination's first write before the source resumes, on the source's current connection, and a revocation is lost if that host's daemon restarts before it reaches the peer.
-So a partition or a restart at those moments still leaves two writers, as on any shared disk. Killing the destination first avoids it.
+| A VM on the owner is busy, and another one writes on the standby within 0.5 s | The source has resumed at once, and the terminated destination empties its queue. | A terminated VM empties its queue, and its successor has booted on the standby. | Either choice revokes the live VM in one history, so both write. |
+| A VM writes on the standby, and then one on the owner that connected during the migration and has never written | The second is a resumed source. | The second is a destination that was started early. | The same. |

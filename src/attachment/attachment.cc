@@ -262,8 +262,7 @@ bool Attachment::CanDetach() const {
       return (!is_open || tracker_->IsIdle()) && current_time >= *removal_start_time_ + kFinalRequestTimeout;
     return is_open || current_time >= *removal_start_time_ + kOpenBeforeRemovalTimeout;
   }
-  if (HasRequestThatDelaysHandover(status) || router_.IsReportingOverwrite() ||
-      router_.IsReportingRevocation())
+  if (HasRequestThatDelaysHandover(status) || router_.IsReportingOverwrite() || router_.IsReportingResume())
     return false;
   // The state of a restarted mirror may be the only record of its writes.
   return is_open || (!status.has_unreportable_state && status.generation != 0 &&

@@ -31,8 +31,8 @@ class AttachmentHandler {
   virtual ConnectionState GetConnectionState(BlockDevice::ClientId /*client*/) const {
     return ConnectionState::kOpen;
   }
-  // For a process whose connection has just been admitted.
-  virtual ClientOrigin GetClientOrigin(uint64_t /*guest_id*/) const { return ClientOrigin::kTool; }
+  // For a connected process.
+  virtual bool IsVm(uint64_t /*guest_id*/) const { return false; }
 
   // Refuses that client process from now on, if it is connected or has lost its connection.
   virtual void RevokeProcess(uint64_t /*guest_id*/) {}

@@ -14,6 +14,7 @@ class ClientStateFile {
   virtual const pb::StoredAttachment& content() const = 0;
   virtual void StoreGuests(const pb::StoredGuests& guests) = 0;
   virtual void StoreWriters(const pb::StoredWriters& writers) = 0;
+  virtual void StoreWritingVm(const pb::WritingVm& vm) = 0;
 };
 
 // Refuses a client process from now on. The file's tables are bounded, so this precedes the eviction of an

@@ -14,7 +14,7 @@ constexpr Duration kServerReplyLifetime = 1s;
 }  // namespace
 
 void MigrationRouter::SetLocalDevice(BlockDevice* device) {
-  local_device_ = device;
+  if (std::exchange(local_device_, device) != nullptr && device == nullptr) resume_detector_.RecordRelease();
   guest_history_.SetOwner(device != nullptr);
   if (device == nullptr) return SchedulePoll();
   ResetOwnerExchange();
@@ -36,6 +36,9 @@ void MigrationRouter::SetLocalDevice(BlockDevice* device) {
 void MigrationRouter::SetPeer(const std::string& host) {
   guest_history_.SetPeer(host);
   waiting_writers_.SetMigrating(!host.empty());
+  // A new peer begins a new migration.
+  if (!peer_host_.empty() && peer_host_ != host) resume_detector_.SetMigrating(false);
+  resume_detector_.SetMigrating(!host.empty());
   for (Task& callback : std::exchange(early_callbacks_, std::nullopt).value_or(std::vector<Task>())) {
     loop_.Post(scope_.Bind(
         [this, callback = std::move(callback)]() mutable { SynchronizeWithPeer(std::move(callback)); }));
@@ -44,7 +47,6 @@ void MigrationRouter::SetPeer(const std::string& host) {
   ResetOwnerExchange();
   peer_writes_ = PeerWrites(waiting_writers_.GetWriteTimeBound());
   waiting_writers_.ApplyPeerState({});
-  resume_detector_.ResetPeer();
   for (WaitingWrite& write : waiting_writes_) {
     if (!IsUnordered(write)) continue;
     owner_.RecordDiscardedWrites(1, "the other host has left without learning of them");
@@ -75,7 +77,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
     entry.set_is_final(write.close_time.has_value());
   }
   waiting_writers_.AddToState(state);
-  resume_detector_.AddToState(state, peer_link_.last_start_time());
+  resume_detector_.AddToState(state);
   peer_writes_.AddOverwrittenRanges(state);
   *state.mutable_guest_report() = guest_history_.report();
   state.mutable_guest_report()->set_last_write_sequence(owner_.GetLastWriteSequence());
@@ -90,8 +92,7 @@ void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
   is_flushing_ = false;
   peer_writes_.ApplyState(state, loop_.GetTime());
   waiting_writers_.ApplyPeerState(state);
-  for (const uint64_t guest_id : resume_detector_.ApplyPeerState(state, local_device_ == nullptr))
-    owner_.RevokeProcess(guest_id);
+  if (const auto guest_id = resume_detector_.ApplyPeerState(state)) owner_.RevokeProcess(*guest_id);
   FailSupersededWrites();
   const auto overwritten_ranges = DecodePeerRanges(state.overwritten_ranges());
   for (WaitingWrite& write : waiting_writes_) {
@@ -123,9 +124,9 @@ bool MigrationRouter::FailIfSuperseded(ClientId client, StatusCallback& callback
 }
 
 void MigrationRouter::AddClient(ClientId client, uint64_t process_id) {
-  const ClientOrigin origin = owner_.GetClientOrigin(process_id);
-  waiting_writers_.AddClient(client, process_id, /*is_vm=*/origin != ClientOrigin::kTool);
-  resume_detector_.AddClient(client, process_id, origin, peer_link_.IsSynchronized());
+  const bool is_vm = owner_.IsVm(process_id);
+  waiting_writers_.AddClient(client, process_id, is_vm);
+  if (is_vm) resume_detector_.AddClient(client, process_id);
 }
 
 void MigrationRouter::RemoveClient(ClientId client) {
@@ -296,8 +297,7 @@ void MigrationRouter::SubmitOrderedWrites() {
 StatusCallback MigrationRouter::TrackWrite(ByteRange range, StatusCallback callback) {
   if (waiting_writers_.StartWrite(selected_client_, /*is_held=*/local_device_ == nullptr))
     ReportOverwrite([] {});
-  if (resume_detector_.StartWrite(selected_client_, waiting_writers_.GetInputTime()))
-    peer_link_.Synchronize();
+  resume_detector_.StartWrite(selected_client_);
   return [this, range, client = selected_client_,
           arrival_time = is_flushing_ ? peer_writes_.latest_arrival_time() + 1ns : loop_.GetTime(),
           callback = std::move(callback)](const absl::Status& status) mutable {
@@ -377,7 +377,7 @@ void MigrationRouter::HandleForwardedReads(uint64_t call_id, const absl::StatusO
 // A standby's polls announce its writes, fetch the size, and tell a slow owner from a silent one.
 void MigrationRouter::SchedulePoll() {
   // Repeating what the peer knows would slow the handovers of a host with many volumes.
-  const bool is_idle = !HasReads() && !IsReportingRevocation() &&
+  const bool is_idle = !HasReads() && !IsReportingResume() &&
                        std::ranges::all_of(waiting_writes_, [this](const WaitingWrite& write) {
                          return !write.close_time && peer_link_.IsSynchronized() &&
                                 write.arrival_time <= peer_link_.last_start_time();
@@ -395,9 +395,10 @@ void MigrationRouter::SchedulePoll() {
 
 std::string_view MigrationRouter::GetWaitReason() const {
   if (!HasWriteAwaitingHandover()) return "";
-  if (IsReportingRevocation())
-    return "the handover waits for the other host to revoke the destination of an "
-           "undone migration. Stop that QEMU, and detach its host";
+  if (IsReportingResume()) {
+    return "the handover waits for the other host to learn that a VM has resumed here. If its QEMU is not in "
+           "use, detach that host";
+  }
   return waiting_writers_.GetWaitReason(peer_link_.last_reply_time());
 }
 

@@ -1,74 +1,72 @@
 #pragma once
 
 #include <map>
-#include <set>
-#include <vector>
+#include <optional>
 
+#include "attachment/client_state_file.h"
 #include "base/block_device.h"
 #include "base/event_loop.h"
-#include "proto/host.pb.h"
 
 namespace sidewinder {
 
-// What the host knows of a process that has just connected.
-enum class ClientOrigin {
-  kTool,         // Or a process that the daemon cannot see.
-  kNewVm,        // The process had no connection, open or lost.
-  kReturningVm,  // It may repeat the requests of a lost connection.
-};
-
 // Detects that the source of a live migration over NBD has resumed after its destination has written. The
-// migration was then undone, and the destination is revoked, since its queued writes would look new.
+// destination is then revoked, since its queued writes would look new.
 //
-// The sources of a VM are the VMs that the peer showed when it first connected, so no two VMs are sources of
-// each other. A source has no write outstanding once its destination runs. So if it is idle when its host
-// learns of the destination's first write on the new owner, its next write on that connection shows that it
-// has resumed. tests/model/client_fencing_model_test.cc checks these rules.
+// A source completes its writes before its destination runs. So if a VM writes again after a later VM has
+// written on the other host, their migration was undone. Assignment sequences order these events, and the
+// state file keeps them, so the hosts need no contact at the time.
+// tests/model/client_fencing_model_test.cc checks these rules.
 class ResumeDetector {
  public:
-  explicit ResumeDetector(EventLoop& loop) : loop_(loop) {}
+  ResumeDetector(EventLoop& loop, ClientStateFile& state_file)
+      : loop_(loop), state_file_(state_file), stored_(state_file.content().writing_vm()) {}
 
-  // `is_synchronized` if the peer has answered the exchange that preceded the connection.
-  void AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientOrigin origin,
-                 bool is_synchronized);
+  // Only for the connections of VMs. The other calls ignore other clients.
+  void AddClient(BlockDevice::ClientId client, uint64_t process_id);
   void RemoveClient(BlockDevice::ClientId client);
-  // Call when the peer changes.
-  void ResetPeer();
+  void SetMigrating(bool is_migrating);
+  // Call when this host gives up the volume, once every received write has started.
+  void RecordRelease();
 
-  // The three phases of each write during a migration. A result of true means that the peer needs a new
-  // state. The client may have sent the write as early as `input_time`.
-  bool StartWrite(BlockDevice::ClientId client, MonotonicTime input_time);
-  bool RecordSubmittedWrite(BlockDevice::ClientId client);  // To the local device.
+  // The three phases of each write during a migration.
+  void StartWrite(BlockDevice::ClientId client);
+  // To the local device. Returns true if the VM has resumed with it.
+  bool RecordSubmittedWrite(BlockDevice::ClientId client);
   void FinishWrite(BlockDevice::ClientId client);
 
-  bool HasRevocationSince(MonotonicTime time) const;
+  // True if a VM may have resumed since `time`.
+  bool HasResumedSince(MonotonicTime time) const {
+    return stored_.resume_sequence() != 0 && resume_time_ >= time;
+  }
   bool IsRevoked(BlockDevice::ClientId client) const;
 
-  // Repeats each revocation until the peer has answered an exchange that started after it.
-  void AddToState(pb::PeerState& state, MonotonicTime answered_start_time);
-  // Returns the local processes that the peer revokes.
-  std::vector<uint64_t> ApplyPeerState(const pb::PeerState& state, bool is_standby);
+  void AddToState(pb::PeerState& state) const { *state.mutable_writing_vm() = stored_; }
+  // Returns the local process that the peer's VM revokes.
+  std::optional<uint64_t> ApplyPeerState(const pb::PeerState& state);
 
  private:
   struct Vm {
-    std::vector<uint64_t> source_ids;
-    bool has_run = false;  // Otherwise it may be waiting for an incoming migration.
-    bool has_written = false;
+    pb::WritingVm record;
     bool is_revoked = false;
+    // It was busy at the release. So it is no stopped source, but may be a replaced VM that empties its
+    // queue.
+    bool is_draining = false;
     size_t write_count = 0;
-    MonotonicTime resend_deadline;
-    std::map<uint64_t, MonotonicTime> destination_times;  // By id, when this host learned of their writes.
+    MonotonicTime finish_time;  // Of its last write.
   };
 
-  // Returns null for a tool, and after RemoveClient.
   Vm* FindVm(BlockDevice::ClientId client) const;
+  // Sets the `start_sequence` of `vm` if it has none, and stores its record.
+  void StoreVm(Vm& vm);
 
   EventLoop& loop_;
+  ClientStateFile& state_file_;
+  pb::WritingVm stored_;
+  MonotonicTime resume_time_ = loop_.GetTime();
+  bool is_migrating_ = false;
+  bool has_peer_held_write_ = false;
   std::map<uint64_t, Vm> vms_;  // The connected ones, by process.
   std::map<BlockDevice::ClientId, Vm*> clients_;
-  std::vector<uint64_t> peer_vm_ids_;
-  std::set<uint64_t> destination_ids_;                  // Those of them that have written.
-  std::map<uint64_t, MonotonicTime> revocation_times_;  // By the id of a VM of the peer.
 };
 
 }  // namespace sidewinder

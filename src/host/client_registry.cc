@@ -72,10 +72,9 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
   entries_.remove_if([](const Entry& entry) { return entry.is_lost && !MayBeRunning(entry.process); });
   auto entry = std::ranges::find_if(
       entries_, [&](const Entry& other) { return other.is_lost && other.process == process; });
-  const bool is_first = std::ranges::count(entries_, process, &Entry::process) == 0;
   const bool is_reconnect = entry != entries_.end();
   if (!is_reconnect) entry = entries_.emplace(entries_.end());
-  const Entry previous_entry = std::exchange(*entry, {process, sequence, kind, /*is_lost=*/false, is_first});
+  const Entry previous_entry = std::exchange(*entry, {process, sequence, kind, /*is_lost=*/false});
   CommitChange();
   if (const absl::Status status = SynchronizeFile(); !status.ok()) {
     *entry = previous_entry;
@@ -177,14 +176,10 @@ void ClientRegistry::RevokeProcess(uint64_t guest_id) {
   CommitChange();
 }
 
-ClientOrigin ClientRegistry::GetClientOrigin(uint64_t guest_id) const {
-  ClientOrigin origin = ClientOrigin::kTool;
-  for (const Entry& entry : entries_) {
-    if (entry.process.Encode() != guest_id || entry.kind != ProcessKind::kVm) continue;
-    if (!entry.is_first) return ClientOrigin::kReturningVm;
-    origin = ClientOrigin::kNewVm;
-  }
-  return origin;
+bool ClientRegistry::IsVm(uint64_t guest_id) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.process.Encode() == guest_id && entry.kind == ProcessKind::kVm;
+  });
 }
 
 std::vector<uint64_t> ClientRegistry::ListLostConnections(bool is_revoked) const {

@@ -7,7 +7,6 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/time/time.h"
-#include "attachment/resume_detector.h"
 #include "base/event_loop.h"
 #include "base/types.h"
 #include "host/client_process.h"
@@ -49,8 +48,7 @@ class ClientRegistry {
   // Has no effect on a process without a record.
   void RevokeProcess(uint64_t guest_id);
 
-  // For a process whose connection has just been added.
-  ClientOrigin GetClientOrigin(uint64_t guest_id) const;
+  bool IsVm(uint64_t guest_id) const;
   // Returns the `guest_id` of each lost connection that is not revoked.
   std::vector<uint64_t> ListLostProcesses() const { return ListLostConnections(/*is_revoked=*/false); }
   std::vector<uint64_t> ListRevokedProcesses() const { return ListLostConnections(/*is_revoked=*/true); }
@@ -68,7 +66,6 @@ class ClientRegistry {
     // The file omits the rest.
     ProcessKind kind = ProcessKind::kUnknown;
     bool is_lost = true;
-    bool is_first = false;  // Its process had no other entry.
     absl::Time refusal_time = absl::InfinitePast();
   };
 

@@ -153,6 +153,11 @@ void MappedStateFile::StoreWriters(const pb::StoredWriters& writers) {
   StoreContent();
 }
 
+void MappedStateFile::StoreWritingVm(const pb::WritingVm& vm) {
+  *content_.mutable_writing_vm() = vm;
+  StoreContent();
+}
+
 void MappedStateFile::StoreSignedGrant(const std::string& signed_grant) {
   content_.set_signed_grant(signed_grant);
   StoreContent();

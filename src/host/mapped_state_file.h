@@ -34,6 +34,7 @@ class MappedStateFile final : public AttachmentStateFile {
   void StoreAssignment(const pb::Assignment& assignment) override;
   void StoreGuests(const pb::StoredGuests& guests) override;
   void StoreWriters(const pb::StoredWriters& writers) override;
+  void StoreWritingVm(const pb::WritingVm& vm) override;
   // Requires at most kMaxSignedGrantSize.
   void StoreSignedGrant(const std::string& signed_grant);
   // Stores that of the process.

@@ -4,10 +4,11 @@
 // Safety: a process does not write after it was replaced, which is after
 // - another process has written between its detach and its reconnect,
 // - a VM that connected to its host later has written, or
-// - its source has resumed and written, if the source's host had learned of this process's write in time.
+// - its source has resumed and written after this process's first write arrived, and its host has not
+//   given up the volume between that write's issue and its run.
 // A tool does not write beside a VM of its host that may still write.
-// Progress: the running VM is revoked only after a detach. This assumes that a host sees a connected VM as
-// busy while it has a queued write.
+// Progress: the running VM is revoked only after a detach. This assumes that a VM with a
+// queued write counts as busy. If it is absent, WaitingWriters holds that write instead.
 
 #include <gtest/gtest.h>
 
@@ -29,8 +30,9 @@ enum class PlantedBug {
   kSuccessorSparesConnectedVm,
   kVmRevokesLaterVm,
   kToolWritesBesideAbsentVm,
-  kReconnectSelectsSources,
+  kDestinationRevokesSource,
   kBusyVmCountsAsSource,
+  kHeldWriteRevokes,
   kHandoverPrecedesRevocation,
 };
 
@@ -50,14 +52,15 @@ struct Process {
   bool has_run = false;
   WritePhase write_phase = WritePhase::kIdle;
   bool has_written = false;
-  uint8_t source_mask = 0;
-  bool is_reported = false;      // Its peer knows that it has written.
-  uint8_t destination_mask = 0;  // The processes that its next write revokes.
-  bool has_revocation = false;   // The peer has revoked it, and its own host does not know yet.
+  uint8_t start_rank = 0;  // Orders WritingVm.start_sequence, and is 0 without one.
+  bool is_displaced = false;
+  bool is_draining = false;
+  bool has_no_source = false;
+  bool has_revocation = false;  // The peer's VM revokes it, and its own host does not know yet.
 
   // The rest only serves the checks.
   bool is_replaced = false;
-  uint8_t undone_mask = 0;  // The destinations that its outstanding write replaces.
+  uint8_t undone_index = kNone;  // The destination that its next write replaces.
 };
 
 struct State {
@@ -68,6 +71,7 @@ struct State {
   uint8_t owner = 0;
   uint8_t standby = kNone;
   uint8_t outdated_host_mask = 0;  // The hosts that have lost their entry among the guest hosts.
+  uint8_t last_start_rank = 1;
   uint8_t fault_count = 0;
   bool may_revoke_running = false;
   bool has_wrong_write = false;
@@ -77,7 +81,7 @@ class ClientFencingModel final : public StateSearch<State> {
  public:
   explicit ClientFencingModel(PlantedBug bug) : bug_(bug) {
     State state;
-    state.processes[0] = {.host = 0, .is_connected = true, .has_run = true};
+    state.processes[0] = {.host = 0, .is_connected = true, .has_run = true, .start_rank = 1};
     AddInitialState(state, kNoArgument);
   }
 
@@ -101,26 +105,18 @@ class ClientFencingModel final : public StateSearch<State> {
     return host == state.owner || host == state.standby;
   }
 
-  static uint8_t GetPeerVmMask(const State& state, uint8_t host) {
-    uint8_t mask = 0;
-    for (int index = 0; index < kProcessCount; ++index) {
-      const Process& process = state.processes[index];
-      if (process.host == 1 - host && process.is_connected && !process.is_tool) mask |= 1 << index;
-    }
-    return mask;
-  }
-
   void ExploreClient(const State& state, int index) {
     const Process& process = state.processes[index];
     const bool may_issue = index == state.running_index || (process.is_tool && !process.has_written);
     AddStep(may_issue && process.write_phase == WritePhase::kIdle, "issue write of process", index,
-            [&](State& next) { next.processes[index].write_phase = WritePhase::kQueued; });
+            [&](State& next) {
+              next.processes[index].write_phase = WritePhase::kQueued;
+              next.processes[index].is_draining = false;
+            });
     AddStep(!process.is_connected && !process.is_revoked && IsAttached(state, process.host),
             "reconnect process", index, [&](State& next) {
               next.processes[index].is_connected = true;
               next.processes[index].is_detached = false;
-              if (bug_ == PlantedBug::kReconnectSelectsSources && !process.is_tool)
-                next.processes[index].source_mask = GetPeerVmMask(state, process.host);
             });
     AddStep(process.is_connected && !process.is_revoked && process.write_phase == WritePhase::kQueued,
             "send write of process", index, [&](State& next) { AdmitWrite(next, index); });
@@ -151,32 +147,17 @@ class ClientFencingModel final : public StateSearch<State> {
     const bool is_waiting = is_intact && !process.has_run && index == state.process_count - 1;
     AddStep(is_waiting, "terminate the running VM, and boot process", index,
             [&](State& next) { run_vm(next, kNone); });
-    AddStep(is_waiting && running.write_phase == WritePhase::kIdle && running.host != process.host &&
-                !running.is_revoked && !running.has_revocation,
+    AddStep(is_waiting && process.start_rank == 0 && running.write_phase == WritePhase::kIdle &&
+                running.host != process.host && !running.is_revoked && !running.has_revocation,
             "migrate to process", index, [&](State& next) { run_vm(next, state.running_index); });
     const bool has_successor = std::ranges::any_of(state.processes, [&](const Process& other) {
       return &other > &process && other.host == process.host && other.has_run;
     });
     AddStep(index == state.source_index && !process.is_detached && !has_successor && !process.is_replaced,
-            "terminate the destination, and resume process", index,
-            [&](State& next) { run_vm(next, kNone); });
-    AddStep(process.is_connected && process.has_written && process.source_mask != 0 && !process.is_reported &&
-                !process.is_revoked,
-            "report write of process", index, [&](State& next) { ReportWrite(next, index); });
-  }
-
-  void ReportWrite(State& state, int index) const {
-    Process& destination = state.processes[index];
-    destination.is_reported = true;
-    for (int source_index = 0; source_index < kProcessCount; ++source_index) {
-      Process& source = state.processes[source_index];
-      // A client repeats its queued write within the resend timeout, and sends its next one at a completion.
-      const bool is_idle =
-          source.write_phase == WritePhase::kIdle || bug_ == PlantedBug::kBusyVmCountsAsSource;
-      if ((destination.source_mask >> source_index & 1) != 0 && source.host == state.standby &&
-          source.is_connected && source.has_run && !source.is_revoked && is_idle)
-        source.destination_mask |= 1 << index;
-    }
+            "terminate the destination, and resume process", index, [&](State& next) {
+              if (process.start_rank != 0) next.processes[index].undone_index = state.running_index;
+              run_vm(next, kNone);
+            });
   }
 
   void AdmitWrite(State& state, int index) const {
@@ -193,12 +174,15 @@ class ClientFencingModel final : public StateSearch<State> {
       return;
     }
     writer.write_phase = WritePhase::kSent;
-    writer.undone_mask = std::exchange(writer.destination_mask, 0);
+    if (writer.start_rank == 0 && bug_ != PlantedBug::kHeldWriteRevokes) {
+      writer.has_no_source = std::ranges::any_of(state.processes, [&](const Process& other) {
+        return other.host == state.standby && other.host != writer.host &&
+               other.write_phase != WritePhase::kIdle;
+      });
+    }
     for (int other_index = 0; other_index < kProcessCount; ++other_index) {
       Process& other = state.processes[other_index];
-      if (other.host == kNone || other_index == index) continue;
-      if ((writer.undone_mask >> other_index & 1) != 0) other.has_revocation = true;
-      if (other.host != writer.host) continue;
+      if (other.host != writer.host || other_index == index) continue;
       if (other.is_detached && bug_ != PlantedBug::kWriteAfterDetachRevokesNobody) other.is_revoked = true;
       if (writer.is_tool || other.is_tool || (other_index > index && bug_ != PlantedBug::kVmRevokesLaterVm))
         continue;
@@ -207,7 +191,7 @@ class ClientFencingModel final : public StateSearch<State> {
   }
 
   // A host runs its writes in the order of their arrival, so a revoked process's write is the earlier one.
-  static void RunWrites(State& state) {
+  void RunWrites(State& state) const {
     for (const bool is_revoked : {true, false}) {
       for (int index = 0; index < kProcessCount; ++index) {
         const Process& process = state.processes[index];
@@ -218,8 +202,30 @@ class ClientFencingModel final : public StateSearch<State> {
     }
   }
 
-  static void RunWrite(State& state, int index) {
+  void DetectResume(State& state, Process& vm) const {
+    if (vm.start_rank == 0) vm.start_rank = ++state.last_start_rank;
+    const bool is_displaced = std::exchange(vm.is_displaced, false);
+    if (bug_ != PlantedBug::kDestinationRevokesSource && !is_displaced) return;
+    if (vm.is_draining && bug_ != PlantedBug::kBusyVmCountsAsSource) return;
+    for (Process& other : state.processes) {
+      const uint8_t min_rank = bug_ == PlantedBug::kDestinationRevokesSource ? 0 : vm.start_rank;
+      other.has_revocation |=
+          other.host == state.standby && other.start_rank > min_rank && !other.has_no_source;
+    }
+  }
+
+  static void ReleaseVolume(State& state) {
+    for (Process& process : state.processes) {
+      if (process.host != state.owner) continue;
+      process.is_displaced = process.start_rank != 0;
+      process.is_draining = process.write_phase != WritePhase::kIdle;
+      if (process.is_draining) process.undone_index = kNone;
+    }
+  }
+
+  void RunWrite(State& state, int index) const {
     Process& writer = state.processes[index];
+    if (!writer.is_tool) DetectResume(state, writer);
     state.has_wrong_write |= writer.is_replaced;
     writer.write_phase = WritePhase::kIdle;
     writer.has_written = true;
@@ -229,10 +235,11 @@ class ClientFencingModel final : public StateSearch<State> {
       const bool is_predecessor =
           other.host == writer.host && other_index < index && !other.is_tool && !writer.is_tool;
       if (other.host != kNone && other_index != index &&
-          (other.is_detached || is_predecessor || (writer.undone_mask >> other_index & 1) != 0))
+          (other.is_detached || is_predecessor ||
+           (writer.undone_index == other_index && other.has_written && !other.has_no_source)))
         other.is_replaced = true;
     }
-    writer.undone_mask = 0;
+    writer.undone_index = kNone;
   }
 
   // The clients send their outstanding writes again.
@@ -243,8 +250,6 @@ class ClientFencingModel final : public StateSearch<State> {
       process.is_connected = false;
       process.is_detached |= is_detach;
       if (process.write_phase == WritePhase::kSent) process.write_phase = WritePhase::kQueued;
-      process.source_mask = process.destination_mask = process.undone_mask = 0;
-      process.has_written = process.is_reported = false;
       if (is_detach && index == state.running_index) state.may_revoke_running = true;
     }
   }
@@ -262,15 +267,19 @@ class ClientFencingModel final : public StateSearch<State> {
                     .host = host,
                     .is_tool = is_tool,
                     .is_connected = true,
-                    .source_mask = is_tool ? uint8_t{0} : GetPeerVmMask(state, host)};
+                    .start_rank = is_tool || state.standby != kNone ? uint8_t{0} : ++next.last_start_rank};
               });
     }
     const bool has_revocation = std::ranges::any_of(state.processes, [&](const Process& process) {
       return process.host == host && process.has_revocation;
     });
-    AddStep(host == state.standby && (!has_revocation || bug_ == PlantedBug::kHandoverPrecedesRevocation),
+    const bool has_sent_write = std::ranges::any_of(state.processes, [&](const Process& process) {
+      return process.host == state.owner && process.write_phase == WritePhase::kSent;
+    });
+    AddStep(host == state.standby && !has_sent_write &&
+                (!has_revocation || bug_ == PlantedBug::kHandoverPrecedesRevocation),
             "hand over to host", host, [&](State& next) {
-              RunWrites(next);
+              ReleaseVolume(next);
               RevokeDetachedClients(next, next.owner, PlantedBug::kHandoverRevokesNobody);
               std::swap(next.owner, next.standby);
             });
@@ -280,11 +289,7 @@ class ClientFencingModel final : public StateSearch<State> {
       next.outdated_host_mask &= ~(1 << host);
       (state.owner == kNone ? next.owner : next.standby) = host;
     });
-    // A revocation is not stored until it has been delivered, so faults during that call are not modelled.
-    const bool may_fail = IsAttached(state, host) && state.fault_count < kMaxFaultCount &&
-                          std::ranges::none_of(state.processes, [&](const Process& process) {
-                            return process.host != host && process.has_revocation;
-                          });
+    const bool may_fail = IsAttached(state, host) && state.fault_count < kMaxFaultCount;
     AddStep(may_fail, "restart daemon of host", host, [&](State& next) {
       ++next.fault_count;
       CloseConnections(next, host, /*is_detach=*/false);
@@ -292,7 +297,15 @@ class ClientFencingModel final : public StateSearch<State> {
     AddStep(may_fail, "detach host", host, [&](State& next) {
       ++next.fault_count;
       CloseConnections(next, host, /*is_detach=*/true);
-      for (Process& process : next.processes) process.source_mask = process.destination_mask = 0;
+      for (Process& process : next.processes) {
+        // A detach of the source's host chooses the destination, and one of the destination's revokes it.
+        if (std::exchange(process.has_revocation, false)) {
+          process.is_revoked |= process.host == host;
+          process.is_replaced &= process.host == host;
+        }
+        process.is_displaced = false;
+        process.undone_index = kNone;
+      }
       if (host == state.owner) next.owner = state.standby;
       next.standby = kNone;
     });

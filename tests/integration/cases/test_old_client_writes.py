@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 
-from case_helpers import MIB, check_promise, get_released_executable, known_bug, wait_for_promise
+from case_helpers import MIB, check_promise, get_released_executable, wait_for_promise
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
 from restore_helpers import retry_command
@@ -683,7 +683,6 @@ def test_terminated_destination_that_has_written_spares_resumed_source(start_clu
         check_promise(client.read_data(last_offset) == NEW_DATA, "the destination has overwritten its source")
 
 
-@known_bug("only the source's host decides, from one report of the destination's first write")
 @pytest.mark.parametrize("fault", ["partition", "source restart", "destination restart", "lost report"])
 def test_terminated_destination_spares_a_source_whose_host_missed_its_first_write(start_cluster, exit_stack,
                                                                                   fault):

@@ -22,6 +22,7 @@ class SimulatedStateFile final : public AttachmentStateFile {
   }
   void StoreGuests(const pb::StoredGuests& guests) override { *content_.mutable_guests() = guests; }
   void StoreWriters(const pb::StoredWriters& writers) override { *content_.mutable_writers() = writers; }
+  void StoreWritingVm(const pb::WritingVm& vm) override { *content_.mutable_writing_vm() = vm; }
   // Keeps the later of `grant` and the stored one.
   void AdoptGrant(const std::string& grant);
   std::optional<pb::MirrorState> LoadState() override;

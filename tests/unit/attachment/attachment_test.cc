@@ -16,6 +16,7 @@ class MemoryStateFile final : public AttachmentStateFile {
   }
   void StoreGuests(const pb::StoredGuests& guests) override { *content_.mutable_guests() = guests; }
   void StoreWriters(const pb::StoredWriters& writers) override { *content_.mutable_writers() = writers; }
+  void StoreWritingVm(const pb::WritingVm& vm) override { *content_.mutable_writing_vm() = vm; }
   std::optional<pb::MirrorState> LoadState() override { return std::nullopt; }
   void StoreState(const pb::MirrorState&) override { ADD_FAILURE() << "the mirror has no grant"; }
   void EraseState() override {}

@@ -14,6 +14,7 @@ struct FakeClientStateFile : ClientStateFile {
   const pb::StoredAttachment& content() const override { return stored; }
   void StoreGuests(const pb::StoredGuests& guests) override { *stored.mutable_guests() = guests; }
   void StoreWriters(const pb::StoredWriters& writers) override { *stored.mutable_writers() = writers; }
+  void StoreWritingVm(const pb::WritingVm& vm) override { *stored.mutable_writing_vm() = vm; }
 
   pb::StoredAttachment stored;
 };
@@ -39,7 +40,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   uint64_t GetLastWriteSequence() const override { return 0; }
   void RecordDiscardedWrites(size_t write_count, std::string_view) override { discard_count += write_count; }
   ConnectionState GetConnectionState(BlockDevice::ClientId) const override { return ConnectionState::kOpen; }
-  ClientOrigin GetClientOrigin(uint64_t) const override { return origin; }
+  bool IsVm(uint64_t) const override { return are_clients_vms; }
   void RevokeProcess(uint64_t guest_id) override { revoked_ids.push_back(guest_id); }
   void SetUp() override {
     router.SetSize(kGiB);
@@ -97,7 +98,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   std::vector<absl::StatusCode> read_codes;
   std::vector<uint64_t> revoked_ids;
   size_t discard_count = 0;
-  ClientOrigin origin = ClientOrigin::kTool;
+  bool are_clients_vms = false;
 };
 
 TEST_F(MigrationRouterTest, ForwardsBoundedNumberOfReadsWithoutHandover) {
@@ -468,102 +469,104 @@ TEST_F(MigrationRouterTest, EveryWaitingClientIsSuperseded) {
 struct ResumedSourceTest : MigrationRouterTest {
   void SetUp() override {
     MigrationRouterTest::SetUp();
-    origin = ClientOrigin::kNewVm;
+    are_clients_vms = true;
     HandOver(peer);
     peer.AddClient(nullptr, 1);
     WriteOnPeer();
-    scheduler.RunFor(2s);
     router.AddClient(nullptr, 2);
   }
-  void WriteOnDestination() {
+  void StartDestinationWrite() {
     router.WriteZeroes({kMiB, 512}, [this](const absl::Status& status) { write_status = status; });
+  }
+  // Both take the volume with a write.
+  void RunDestination() {
+    StartDestinationWrite();
+    HandOver(router);
     local_device.CompleteRequests();
     scheduler.RunFor(10ms);
   }
-  void Migrate() {
-    HandOver(router);
-    WriteOnDestination();
+  void RunSource() {
+    WriteOnPeer();
+    HandOver(peer);
+    owner.CompleteRequests();
+    scheduler.RunFor(10ms);
   }
 
   absl::Status write_status;
 };
 
 TEST_F(ResumedSourceTest, WriteOfTheSourceRevokesADestinationThatHasWritten) {
-  Migrate();
+  RunDestination();
   EXPECT_THAT(revoked_ids, ElementsAre());
-  WriteOnPeer();
-  EXPECT_THAT(revoked_ids, testing::Contains(2));
-  WriteOnDestination();
+  RunSource();
+  EXPECT_THAT(revoked_ids, testing::AllOf(testing::Contains(2), testing::Each(2)));
+  StartDestinationWrite();
+  scheduler.RunFor(10ms);
   EXPECT_TRUE(absl::IsFailedPrecondition(write_status));
-  EXPECT_THAT(revoked_ids, testing::Each(2));
 }
 
 TEST_F(ResumedSourceTest, DestinationIsRevokedWhileItsFirstWriteWaitsForTheDisks) {
   HandOver(router);
-  router.WriteZeroes({kMiB, 512}, [](auto) {});
-  scheduler.RunFor(10ms);
-  WriteOnPeer();
+  StartDestinationWrite();
+  RunSource();
   EXPECT_THAT(revoked_ids, testing::Contains(2));
 }
 
-TEST_F(ResumedSourceTest, RevocationIsRepeatedUntilThePeerHasAnswered) {
-  Migrate();
+TEST_F(ResumedSourceTest, ResumeIsReportedUntilThePeerHasAnsweredEvenAfterRestarts) {
   is_partitioned = true;
-  WriteOnPeer();
-  HandOver(peer);
-  owner.CompleteRequests();
-  WriteOnDestination();
+  RunDestination();
+  RunSource();
   scheduler.RunFor(5s);
-  EXPECT_TRUE(peer.IsReportingRevocation());
-  is_partitioned = false;
-  scheduler.RunFor(200ms);
-  EXPECT_FALSE(peer.IsReportingRevocation());
-  EXPECT_TRUE(absl::IsFailedPrecondition(write_status));
+  EXPECT_TRUE(peer.IsReportingResume());
+  EXPECT_FALSE(router.IsReportingResume());
+  MigrationRouter restarted_peer{loop, *this, peer_state_file, *this};
+  MigrationRouter restarted_router{loop, *this, state_file, *this};
+  restarted_peer.SetPeer("host1");
+  restarted_router.SetPeer("host0");
+  EXPECT_TRUE(restarted_peer.IsReportingResume());
+  restarted_router.ServePeerExchange(restarted_peer.ServePeerExchange({}));
+  EXPECT_THAT(revoked_ids, ElementsAre(2));
+  restarted_peer.SetPeer("host2");
+  EXPECT_FALSE(restarted_peer.IsReportingResume());
 }
 
-TEST_F(ResumedSourceTest, HandoverWithoutAWriteOfTheSourceRevokesNobody) {
-  Migrate();
-  HandOver(peer);
-  handover_request_count = 0;
-  WriteOnDestination();
-  scheduler.RunFor(200ms);
-  EXPECT_GT(handover_request_count, 0);
-  EXPECT_THAT(revoked_ids, ElementsAre());
-}
-
-TEST_F(ResumedSourceTest, VmThatIsBusyAtTheFirstReportRevokesNobody) {
+TEST_F(ResumedSourceTest, HandoversBeforeTheMigrationOrWithoutAWriteRevokeNobody) {
   HandOver(router);
-  WriteOnPeer();
-  WriteOnDestination();
+  RunSource();
+  RunDestination();
   HandOver(peer);
-  owner.CompleteRequests();
-  Migrate();
+  RunDestination();
   scheduler.RunFor(2s);
-  WriteOnPeer();
+  EXPECT_THAT(revoked_ids, ElementsAre());
+  EXPECT_FALSE(peer.IsReportingResume() || router.IsReportingResume());
+}
+
+TEST_F(ResumedSourceTest, VmThatEmptiesItsQueueRevokesNobody) {
+  peer.WriteZeroes({0, 512}, [](auto) {});
+  RunDestination();
+  owner.CompleteRequests();
+  RunSource();
   EXPECT_THAT(revoked_ids, ElementsAre());
 }
 
-TEST_F(ResumedSourceTest, ResentWriteRevokesNobody) {
-  Migrate();
-  peer.RemoveClient(nullptr);
-  origin = ClientOrigin::kReturningVm;
-  peer.AddClient(nullptr, 1);
-  scheduler.RunFor(5s);
-  WriteOnPeer();
-  EXPECT_THAT(revoked_ids, ElementsAre());
-}
-
-TEST_F(ResumedSourceTest, DestinationDoesNotRevokeASourceThatHasReconnected) {
-  WriteOnDestination();
+TEST_F(ResumedSourceTest, WriteThatWasHeldBeforeTheFirstWriteOfAVmDoesNotRevokeIt) {
   HandOver(router);
-  local_device.CompleteRequests();
-  HandOver(peer);
-  peer.RemoveClient(nullptr);
-  origin = ClientOrigin::kReturningVm;
-  peer.AddClient(nullptr, 1);
   WriteOnPeer();
-  Migrate();
+  RunDestination();
+  RunSource();
   EXPECT_THAT(revoked_ids, ElementsAre());
+}
+
+TEST_F(ResumedSourceTest, DestinationRevokesNoSourceButTheNextDestination) {
+  RunDestination();
+  HandOver(peer);
+  RunDestination();
+  peer.RemoveClient(nullptr);
+  peer.AddClient(nullptr, 3);
+  RunSource();
+  EXPECT_THAT(revoked_ids, ElementsAre());
+  RunDestination();
+  EXPECT_THAT(revoked_ids, testing::AllOf(testing::Contains(3), testing::Each(3)));
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ class ClientRegistryTest : public testing::Test {
     prctl(PR_GET_NAME, own_name.data());
     prctl(PR_SET_NAME, name);
     const pid_t process_id = fork();
-    while (process_id == 0) pause();
+    if (process_id == 0) _exit(pause());
     prctl(PR_SET_NAME, own_name.data());
     child_ids_.push_back(process_id);
     return {static_cast<uint64_t>(process_id), ReadProcessStat(process_id)->start_time};
