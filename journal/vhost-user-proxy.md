@@ -59,7 +59,8 @@ A VM that was stopped at its reconnect gets no mark, since QEMU would save it wi
 
 **What no host can tell apart,** by the code. The mark comes late if the guest is resumed during its migration, or first shows after a reconnect that it runs. Take two histories, in which both processes die before QEMU has sent the marked page,
 and the migration ends without them. In one, the daemon has completed a read meanwhile; in the other, it has not. The destination receives the same bytes in both. Only the source's state file differs, so
-a destination that has contact with that host blocks, and so does a restore on that attachment. Any other host runs the VM.
+a destination that has contact with that host blocks, and so does a restore on that attachment. Any other host runs the VM. The same holds if both processes die between the removal of the last mark and the reply to that stop,
+and the guest has dirtied that page.
 
 A destination whose own daemon and proxy die while it is blocked also runs, because QEMU ignores a failed start. It never gets its disk, and blocks again at the reconnect.
 
@@ -77,5 +78,8 @@ from the signal until a write of every guest had completed. Each release had thr
 **The target of 0.3 s is missed narrowly** on these cores; the median is 0.31 s. The proxy's share is its retry interval of 10 ms. The old daemon takes 60–160 ms to exit, and the new one about 200 ms to start and to open 30 TLS connections.
 Of the exit, 50–130 ms is the kernel's teardown of the [AIO context that signals interrupts](bug-blocking-eventfd-stalls-host.md): a process that has only such a context took that long to die, and 1 ms without one.
 Much touched guest memory [adds to the exit](bug-touched-memory-delays-restart.md).
+
+A stress run gave Linux guests with two queues four verified writers, under QEMU 7.2, 10.0 and 11.1. In 170 s they were paused 300 times and migrated 100 times between two hosts, whose daemons were
+killed or stopped 381 times at random. No request failed or returned wrong data, and no VM hung.
 
 A proxy has one thread, 13 descriptors for one queue, 2.2 MiB of private memory and 128 KiB of page tables. While it has a daemon it never wakes between control messages. Without one it retries every 10 ms for 2 s, and then every 100 ms.
