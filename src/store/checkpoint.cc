@@ -301,10 +301,11 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   // log before the table changes, since replay trusts that a valid unit has its checksums.
   void CommitChecksums() {
     finished_step_count = std::max(finished_step_count, 1);
-    EncodeSplitBlocks(state.layout, split_list.blocks, checkpoint);
+    EncodeSplitBlocks(state.layout, split_list.blocks, &ListedBlock::checksums, checkpoint);
     const bool is_drained = split_list.blocks.empty() && !NeedsAnotherRound();
     if (is_drained && table_pages.empty()) return CommitBothSlots();
-    EncodeSplitBlocks(state.layout, split_list.blocks, state.last_checkpoint);
+    EncodeSplitBlocks(state.layout, split_list.blocks, &ListedBlock::initial_checksums,
+                      state.last_checkpoint);
     CommitCheckpoint(state, [self = shared_from_this(), is_drained] {
       self->finished_step_count = 2;
       is_drained ? self->WriteTablePages() : self->WriteSplitBlocks();

@@ -11,16 +11,21 @@ constexpr size_t kLogReadConcurrency = 32;
 // A block is its checksum and then runs. A run is this header and its checksums. An empty run ends the block.
 using RunHeader = uint64_t;
 constexpr int kRunLengthBits = 16;  // The first sector is in the bits above.
+// A flag in the run length: the run has the checksums of one block, which repeat for that length.
+constexpr RunHeader kRepeatFlag = 1 << (kRunLengthBits - 1);
 
 void DecodeRuns(const Buffer& block, ChecksumLog::RunConsumer& consume_run) {
   for (size_t offset = kChecksumSize; offset + sizeof(RunHeader) < kBlockSize;) {
     const auto header = LoadValue<RunHeader>(block.span(), offset);
-    const size_t count = header % (1 << kRunLengthBits);
+    const size_t sector_count = header % kRepeatFlag;
+    const size_t checksum_count = (header & kRepeatFlag) == 0 ? sector_count : kSectorsPerBlock;
     offset += sizeof(header);
-    if (count == 0 || offset + count * sizeof(SectorChecksum) > kBlockSize) return;
-    consume_run(header >> kRunLengthBits,
-                {reinterpret_cast<const SectorChecksum*>(block.data() + offset), count});
-    offset += count * sizeof(SectorChecksum);
+    if (sector_count == 0 || offset + checksum_count * sizeof(SectorChecksum) > kBlockSize) return;
+    for (size_t index = 0; index < sector_count; index += checksum_count) {
+      consume_run((header >> kRunLengthBits) + index,
+                  {reinterpret_cast<const SectorChecksum*>(block.data() + offset), checksum_count});
+    }
+    offset += checksum_count * sizeof(SectorChecksum);
   }
 }
 
@@ -67,21 +72,35 @@ void ChecksumLog::LoadRuns(const ChecksumLogPosition& position, RunConsumer cons
              keep_valid_copy, std::move(decode_blocks));
 }
 
+void ChecksumLog::ReserveSpace(size_t size) {
+  if (free_size_ >= size) return;
+  open_blocks_.push_back(Buffer::AllocateZeroed(kBlockSize));
+  free_size_ = kBlockSize - kChecksumSize;
+}
+
+void ChecksumLog::StoreRun(uint64_t header, std::span<const SectorChecksum> checksums) {
+  const std::span<uint8_t> output = open_blocks_.back().span().last(free_size_);
+  StoreValue<RunHeader>(output, 0, header);
+  std::memcpy(output.data() + sizeof(RunHeader), checksums.data(), checksums.size_bytes());
+  free_size_ -= GetRunSize(checksums);
+}
+
 void ChecksumLog::AppendRun(uint64_t first_sector, std::span<const SectorChecksum> checksums) {
   while (!checksums.empty()) {
-    if (free_size_ <= sizeof(RunHeader)) {
-      open_blocks_.push_back(Buffer::AllocateZeroed(kBlockSize));
-      free_size_ = kBlockSize - kChecksumSize;
-    }
+    ReserveSpace(GetRunSize(checksums.first(1)));
     const auto run = checksums.first(
         std::min(checksums.size(), (free_size_ - sizeof(RunHeader)) / sizeof(SectorChecksum)));
-    const std::span<uint8_t> output = open_blocks_.back().span().last(free_size_);
-    StoreValue<RunHeader>(output, 0, first_sector << kRunLengthBits | run.size());
-    std::memcpy(output.data() + sizeof(RunHeader), run.data(), run.size_bytes());
-    free_size_ -= GetRunSize(run);
+    StoreRun(first_sector << kRunLengthBits | run.size(), run);
     first_sector += run.size();
     checksums = checksums.subspan(run.size());
   }
+}
+
+void ChecksumLog::AppendRepeatedRun(uint64_t first_sector, size_t block_count,
+                                    const BlockChecksums& checksums) {
+  SW_CHECK(block_count * kSectorsPerBlock < kRepeatFlag);
+  ReserveSpace(GetRunSize(checksums));
+  StoreRun(first_sector << kRunLengthBits | kRepeatFlag | block_count * kSectorsPerBlock, checksums);
 }
 
 uint64_t ChecksumLog::GetRunSize(std::span<const SectorChecksum> checksums) {

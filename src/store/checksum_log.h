@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/checksum.h"
+#include "store/block_checksums.h"
 #include "store/reserved_area.h"
 #include "store/retrying_disk.h"
 
@@ -30,6 +30,8 @@ class ChecksumLog {
                 absl::AnyInvocable<void(bool)> callback);
 
   void AppendRun(uint64_t first_sector, std::span<const SectorChecksum> checksums);
+  // Gives `block_count` blocks the same checksums. Requires that they are under 16 MiB.
+  void AppendRepeatedRun(uint64_t first_sector, size_t block_count, const BlockChecksums& checksums);
   static uint64_t GetRunSize(std::span<const SectorChecksum> checksums);  // In a block of the log.
 
   // FinishTruncation drops the runs that were appended before StartTruncation.
@@ -48,6 +50,8 @@ class ChecksumLog {
   const ChecksumLogPosition& position() const { return position_; }
 
  private:
+  void ReserveSpace(size_t size);  // In the last open block.
+  void StoreRun(uint64_t header, std::span<const SectorChecksum> checksums);
   uint64_t GetSeed(uint64_t block) const;
   uint64_t GetEndBlock() const { return position_.end_block + open_blocks_.size(); }
 

@@ -194,14 +194,34 @@ void ChecksumTable::RepairStoredPage(const Page& page, const Buffer& bytes) {
   on_changed_();
 }
 
-void ChecksumTable::ForEachMismatch(ByteRange range, std::span<uint8_t> data,
-                                    absl::FunctionRef<void(std::span<uint8_t>, SectorChecksum)> visit) const {
+void ChecksumTable::VerifySectors(
+    ByteRange range, std::span<uint8_t> data,
+    absl::FunctionRef<void(std::span<uint8_t>, BlockMarker)> visit_marked,
+    absl::FunctionRef<void(std::span<uint8_t>, SectorChecksum)> visit_mismatch) const {
   ForEachPagePart(range, [&](uint64_t page_index, size_t first, size_t count) {
-    const auto checksums = std::span(pages_.at(page_index)->GetChecksums()).subspan(first, count);
-    const auto visit_sector = [&](std::span<uint8_t> sector) {
-      visit(sector, checksums[(sector.data() - data.data()) / kSectorSize]);
+    const std::span<const SectorChecksum> checksums = pages_.at(page_index)->GetChecksums();
+    // Both take indexes in the page.
+    const auto select_sectors = [&](size_t start, size_t end) {
+      return data.subspan((start - first) * kSectorSize, (end - start) * kSectorSize);
     };
-    ForEachMismatchedSector(data, checksums, visit_sector, kVersionBit);
+    const auto verify_unmarked = [&](size_t start, size_t end) {
+      const auto visit_sector = [&](std::span<uint8_t> sector) {
+        const size_t index = first + (sector.data() - data.data()) / kSectorSize;
+        const auto marker = marker_codec_.DecodeSectorMarker(index % kSectorsPerBlock, checksums[index]);
+        marker ? visit_marked(sector, *marker) : visit_mismatch(sector, checksums[index]);
+      };
+      ForEachMismatchedSector(select_sectors(start, end), checksums.subspan(start, end - start), visit_sector,
+                              kVersionBit);
+    };
+    size_t unmarked_start = first;
+    ForEachPart({first, count}, kSectorsPerBlock, [&](ByteRange indexes) {
+      const auto marker = marker_codec_.DecodeMarker(
+          checksums.subspan(AlignDown(indexes.offset, kSectorsPerBlock), kSectorsPerBlock));
+      if (!marker) return;
+      verify_unmarked(std::exchange(unmarked_start, indexes.end()), indexes.offset);
+      visit_marked(select_sectors(indexes.offset, indexes.end()), *marker);
+    });
+    verify_unmarked(unmarked_start, first + count);
     data = data.subspan(count * kSectorSize);
   });
 }
@@ -229,6 +249,13 @@ void ChecksumTable::SetKnownChecksums(uint64_t offset, std::span<const SectorChe
   ForEachKnownRun(checksums, [&](size_t first, std::span<const SectorChecksum> run) {
     SetChecksums(offset + first * kSectorSize, run);
   });
+}
+
+void ChecksumTable::SetMarker(ByteRange blocks, BlockMarker marker) {
+  const BlockChecksums& encoding = marker_codec_.EncodeMarker(marker);
+  ForEachPart(blocks, kBlockSize, [&](ByteRange block) { UpdatePages(block.offset, encoding); });
+  log_.AppendRepeatedRun((blocks.offset - layout_.GetExtentOffset(0)) / kSectorSize,
+                         blocks.length / kBlockSize, encoding);
 }
 
 BlockChecksums ChecksumTable::GetKnownChecksums(uint64_t offset) const {

@@ -4,7 +4,9 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
+#include "store/bad_block_disk.h"
 #include "store/block_io.h"
+#include "store/block_markers.h"
 #include "store/checksum_changes.h"
 #include "store/checksum_log.h"
 #include "store/extent_map.h"
@@ -33,9 +35,11 @@ class ChecksumTable {
         extents_(extents),
         poison_(checksum_seed),
         codec_(checksum_seed),
+        marker_codec_(checksum_seed),
         log_(disk, area, checksum_seed),
         versions_(disk, area, checksum_seed) {}
 
+  const BlockMarkerCodec& marker_codec() const { return marker_codec_; }
   PageVersionTable& versions() { return versions_; }
   const PageVersionTable& versions() const { return versions_; }
 
@@ -45,10 +49,11 @@ class ChecksumTable {
   // For mounting. Reports whether the log is complete.
   void LoadLog(const ChecksumLogPosition& position, absl::AnyInvocable<void(bool)> callback);
 
-  // None of these three starts I/O.
+  // None of these four starts I/O.
   void SetChecksums(uint64_t offset, std::span<const SectorChecksum> checksums);
   // Skips the elements that are kUnknownChecksum.
   void SetKnownChecksums(uint64_t offset, std::span<const SectorChecksum> checksums);
+  void SetMarker(ByteRange blocks, BlockMarker marker);  // `blocks` lie in one unit.
   // Returns the checksums of the block at `offset` that are in memory, and kUnknownChecksum for the others.
   BlockChecksums GetKnownChecksums(uint64_t offset) const;
 
@@ -57,10 +62,12 @@ class ChecksumTable {
   void PinRange(ByteRange range, bool reloads_pages, absl::FunctionRef<void(uint64_t)> load_page);
   // Requires that the page is pinned. A reload also logs the cached checksums that the stored page lacks.
   void LoadPage(uint64_t page_index, bool is_reload, TrafficClass traffic_class, StatusCallback callback);
-  // Calls `visit` with each sector of `data`, the contents of the pinned `range`, that fails its checksum,
-  // and with that checksum, which may be kUnknownChecksum.
-  void ForEachMismatch(ByteRange range, std::span<uint8_t> data,
-                       absl::FunctionRef<void(std::span<uint8_t>, SectorChecksum)> visit) const;
+  // `data` is what the disk holds in the pinned `range`. Calls `visit_marked` with each run of its sectors
+  // that has a marker. Calls `visit_mismatch` with each other sector that fails its checksum, and with that
+  // checksum, which may be kUnknownChecksum.
+  void VerifySectors(ByteRange range, std::span<uint8_t> data,
+                     absl::FunctionRef<void(std::span<uint8_t>, BlockMarker)> visit_marked,
+                     absl::FunctionRef<void(std::span<uint8_t>, SectorChecksum)> visit_mismatch) const;
   void UnpinRange(ByteRange range);
 
   void StartPassIfDue();
@@ -135,6 +142,7 @@ class ChecksumTable {
   const ExtentMap& extents_;
   const Poison poison_;
   const ChecksumPageCodec codec_;
+  const BlockMarkerCodec marker_codec_;
   ChecksumLog log_;
   PageVersionTable versions_;
   Task on_changed_ = [] {};

@@ -42,13 +42,13 @@ void EncodeRetainedSectors(const WriteBackCache& cache, pb::Checkpoint& checkpoi
 }
 
 void EncodeSplitBlocks(const StoreLayout& layout, std::span<const ListedBlock> blocks,
-                       pb::Checkpoint& checkpoint) {
+                       BlockChecksums ListedBlock::*checksums, pb::Checkpoint& checkpoint) {
   checkpoint.clear_split_block_gaps();
   checkpoint.clear_split_block_checksums();
   uint64_t previous_end = layout.GetExtentOffset(0);
   for (const ListedBlock& block : blocks) {
     checkpoint.add_split_block_gaps((block.offset - previous_end) / kBlockSize);
-    checkpoint.mutable_split_block_checksums()->Add(block.checksums.begin(), block.checksums.end());
+    checkpoint.mutable_split_block_checksums()->Add((block.*checksums).begin(), (block.*checksums).end());
     previous_end = block.offset + kBlockSize;
   }
 }

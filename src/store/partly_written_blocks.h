@@ -6,10 +6,10 @@
 // Those writes are in the journal, so replay repeats them.
 namespace sidewinder {
 
-// Both replace what `checkpoint` has.
+// Both replace what `checkpoint` has. `checksums` selects the member of each block to store.
 void EncodeRetainedSectors(const WriteBackCache& cache, pb::Checkpoint& checkpoint);
 void EncodeSplitBlocks(const StoreLayout& layout, std::span<const ListedBlock> blocks,
-                       pb::Checkpoint& checkpoint);
+                       BlockChecksums ListedBlock::*checksums, pb::Checkpoint& checkpoint);
 
 // How many split blocks `checkpoint` can list. At least 1.
 size_t GetSplitBlockCapacity(const StoreLayout& layout, const pb::Checkpoint& checkpoint);

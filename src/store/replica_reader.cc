@@ -56,14 +56,24 @@ void ReplicaReader::ReadRange(ReplicaNumber replica_number, ByteRange range, Tra
   loop_.Post(scope_.Bind([this, position] { HandleCompletion(position, absl::OkStatus()); }));
 }
 
-void ReplicaReader::HandleApplied(const Mutation& mutation) {
-  const ReplicaNumber replica_number = mutation.handle->replica_number;
-  const ByteRange range = mutation.range;
+template <typename Visitor>
+void ReplicaReader::ForEachNearbyRead(ReplicaNumber replica_number, ByteRange range, Visitor visit) {
   for (auto read =
            reads_.lower_bound({replica_number, range.offset - std::min(range.offset, kMaxTransferSize)});
-       read != reads_.end() && read->first < std::pair(replica_number, range.end()); ++read) {
-    read->second.OverrideSectors(mutation);
-  }
+       read != reads_.end() && read->first < std::pair(replica_number, range.end()); ++read)
+    visit(read->second);
+}
+
+void ReplicaReader::HandleApplied(const Mutation& mutation) {
+  ForEachNearbyRead(mutation.handle->replica_number, mutation.range,
+                    [&](Read& read) { read.OverrideSectors(mutation); });
+}
+
+void ReplicaReader::HandleMarkerResolved(ByteRange disk_range, const uint8_t* data) {
+  const ReplicaNumber replica_number = reads_.empty() ? 0 : state_.extents.FindOwner(disk_range.offset);
+  if (replica_number == 0) return;
+  const ByteRange range{state_.extents.GetReplicaOffset(disk_range.offset), disk_range.length};
+  ForEachNearbyRead(replica_number, range, [&](Read& read) { read.OverrideSectors(range, data); });
 }
 
 void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent) {
@@ -140,8 +150,9 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
 }
 
 void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data) const {
-  state_.checksums.ForEachMismatch(
-      GetDiskRange(part), data, [&](std::span<uint8_t> sector, SectorChecksum checksum) {
+  const auto fill_marked = [](std::span<uint8_t> sectors, BlockMarker) { std::ranges::fill(sectors, 0); };
+  state_.checksums.VerifySectors(
+      GetDiskRange(part), data, fill_marked, [&](std::span<uint8_t> sector, SectorChecksum checksum) {
         const uint8_t* new_data =
             FindDirectWrite(part.extent, part.range.offset + (sector.data() - data.data()));
         if (new_data == nullptr) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <functional>
 
 #include "store/mutation.h"
 
@@ -9,13 +10,15 @@ namespace sidewinder {
 enum class ReadMode : uint8_t { kNormal, kIncludeUnappliedWrites, kReloadChecksums };
 
 // Reads a replica in one disk round: the valid units and any missing checksums from the disk, the cached
-// sectors on top of them, and zeroes elsewhere. The result is the replica's contents when the callback runs,
-// with poison in each damaged sector.
+// sectors on top of them, and zeroes in marked blocks and elsewhere. The result is the replica's contents
+// when the callback runs, with poison in each damaged sector.
 class ReplicaReader {
  public:
   // `mutations` are those that have not been applied.
   ReplicaReader(EventLoop& loop, StoreState& state, const std::list<Mutation>& mutations)
-      : loop_(loop), state_(state), mutations_(mutations) {}
+      : loop_(loop), state_(state), mutations_(mutations) {
+    state.split_blocks.SetResolutionHandler(std::bind_front(&ReplicaReader::HandleMarkerResolved, this));
+  }
 
   void ReadRange(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
                  ResultCallback<Buffer> callback, ReadMode mode = ReadMode::kNormal);
@@ -53,6 +56,11 @@ class ReplicaReader {
   };
   using ReadMap = std::multimap<std::pair<ReplicaNumber, uint64_t>, Read>;  // By replica and offset.
 
+  // Calls `visit` with each read in flight that may overlap `range`.
+  template <typename Visitor>
+  void ForEachNearbyRead(ReplicaNumber replica_number, ByteRange range, Visitor visit);
+  // A read in flight may have fetched the ignored data, which the checksums that replace the marker reject.
+  void HandleMarkerResolved(ByteRange disk_range, const uint8_t* data);
   void PlanPart(Read& read, ByteRange range, ExtentIndex extent);
   void StartPart(ReadMap::iterator position, Part& part, TrafficClass traffic_class);
   void HandleCompletion(ReadMap::iterator position, const absl::Status& status);

@@ -20,6 +20,12 @@ SectorChecksum GetZeroSectorChecksum() {
 
 size_t GetIndexInBlock(uint64_t offset) { return offset % kBlockSize / kSectorSize; }
 
+// Calls `visit` with the index of each of `sectors`.
+template <typename Visitor>
+void ForEachSector(SectorMask sectors, Visitor visit) {
+  for (; sectors != 0; sectors &= sectors - 1) visit(std::countr_zero(sectors));
+}
+
 }  // namespace
 
 // The reads for one call of CompleteBlocks.
@@ -57,6 +63,23 @@ void SplitBlocks::WriteSectors(ByteRange range, const Buffer& blocks,
 }
 
 void SplitBlocks::WriteZeroes(ByteRange range) {
+  if (!extents_.IsOffsetProtected(range.offset)) return WriteZeroData(range);
+  const ByteRange whole_blocks = AlignInward(range, kBlockSize);
+  if (whole_blocks.length > 0) MarkBlocks(whole_blocks, BlockMarker::kZero);
+  ForEachRemainder(range, whole_blocks, [this](ByteRange part) { WriteZeroData(part); });
+}
+
+void SplitBlocks::PadUnit(ByteRange range) {
+  if (!extents_.IsOffsetProtected(range.offset)) return WriteZeroData(range);
+  MarkBlocks(AlignOutward(range, kBlockSize), BlockMarker::kInherit);
+}
+
+void SplitBlocks::MarkBlocks(ByteRange range, BlockMarker marker) {
+  DiscardRange(range);
+  table_.SetMarker(range, marker);
+}
+
+void SplitBlocks::WriteZeroData(ByteRange range) {
   ForEachPart(range, kZeroBufferSize, [&](ByteRange part) {
     WriteSectors(part, GetZeroBuffer(), SectorChecksums(part.length / kSectorSize, GetZeroSectorChecksum()));
   });
@@ -96,6 +119,17 @@ void SplitBlocks::EraseSplitBlocks(ByteRange range) {
   while (position != blocks_.end() && position->first < range.end()) position = blocks_.erase(position);
 }
 
+ListedBlock SplitBlocks::GetListEntry(uint64_t offset) const {
+  const auto position = blocks_.find(offset);
+  const SplitBlock block =
+      position == blocks_.end() ? SplitBlock{ComputeCachedChecksums(offset)} : position->second;
+  ListedBlock entry{offset, block.checksums, block.checksums};
+  ForEachSector(block.marked_sectors, [&](size_t index) {
+    entry.initial_checksums[index] = table_.marker_codec().EncodeMarker(block.marker)[index];
+  });
+  return entry;
+}
+
 // The other held blocks take the entries that the undrained split ones leave. They then share those blocks'
 // writes, even if a guest splits them before the release.
 SplitBlockList SplitBlocks::ListHeldBlocks(size_t max_block_count) const {
@@ -104,9 +138,7 @@ SplitBlockList SplitBlocks::ListHeldBlocks(size_t max_block_count) const {
   const auto add_block = [&](uint64_t offset, bool is_required) {
     if (list.blocks.size() + (is_required ? 0 : unlisted_count) >= max_block_count) return;
     unlisted_count -= is_required;
-    const auto position = blocks_.find(offset);
-    list.blocks.push_back(
-        {offset, position == blocks_.end() ? ComputeCachedChecksums(offset) : position->second.checksums});
+    list.blocks.push_back(GetListEntry(offset));
   };
   for (auto position = blocks_.begin(); position != blocks_.end() && list.blocks.size() < max_block_count;) {
     const uint64_t group_offset = AlignDown(position->first, kBlockGroupSize);
@@ -126,7 +158,33 @@ void SplitBlocks::HandleSplitWrite(ByteRange range) {
   table_.SetKnownChecksums(range.offset, checksums);
 }
 
+bool SplitBlocks::CompleteMarkedBlock(uint64_t offset) {
+  const std::optional<BlockMarker> marker =
+      table_.marker_codec().DecodeMarker(table_.GetKnownChecksums(offset));
+  const auto position = marker ? blocks_.find(offset) : blocks_.end();
+  if (position == blocks_.end()) return false;
+  SplitBlock& block = position->second;
+  block.marked_sectors = kAllSectors;
+  block.marker = *marker;
+  const Buffer data = Buffer::Allocate(kBlockSize);
+  ResolveMarker(offset, cache_.GetMissingSectors(offset), data, block);
+  cache_.CompleteBlock(offset, data, /*unverified_sectors=*/0);
+  return true;
+}
+
+void SplitBlocks::ResolveMarker(uint64_t offset, SectorMask sectors, const Buffer& data, SplitBlock& block) {
+  ForEachBitRun(sectors & block.marked_sectors, kSectorSize, [&](ByteRange run) {
+    CountRareBranch("store.marker_resolved");
+    std::fill_n(data.data() + run.offset, run.length, 0);
+    std::fill_n(block.checksums.begin() + GetIndexInBlock(run.offset), run.length / kSectorSize,
+                GetZeroSectorChecksum());
+    on_resolved_({offset + run.offset, run.length}, data.data() + run.offset);
+  });
+}
+
 void SplitBlocks::CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) {
+  std::erase_if(offsets, [this](uint64_t offset) { return CompleteMarkedBlock(offset); });
+  if (offsets.empty()) return on_finished();
   const ByteRange range{offsets.front(), offsets.back() + kBlockSize - offsets.front()};
   const auto completion =
       std::make_shared<Completion>(Completion{std::move(offsets), range, std::move(on_finished)});
@@ -192,6 +250,7 @@ bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block) {
     if (is_unreadable && !device_.PreserveBlock(offset)) return false;
     CountRareBranch("store.block_completed_unverified");
   }
+  ResolveMarker(offset, missing_sectors, stored_block, block);
   if (is_split) position->second = block;
   cache_.CompleteBlock(offset, stored_block, unverified_sectors);
   return true;
@@ -199,21 +258,31 @@ bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block) {
 
 SectorMask SplitBlocks::VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,
                                       SplitBlock& block) const {
-  const BlockChecksums expected_checksums = table_.GetKnownChecksums(offset);
+  const BlockChecksums stored_checksums = table_.GetKnownChecksums(offset);
+  ForEachSector(sectors, [&](size_t index) { block.checksums[index] = stored_checksums[index]; });
+  const auto get_position = [&](std::span<uint8_t> part) -> uint64_t {
+    return part.data() - stored_block.data();
+  };
+  const auto record_marker = [&](std::span<uint8_t> part, BlockMarker marker) {
+    block.marked_sectors |= GetRangeMask({get_position(part), part.size()}, kSectorSize);
+    block.marker = marker;
+  };
   SectorMask unverified_sectors = 0;
-  for (size_t index = 0; index < kSectorsPerBlock; ++index) {
-    if ((sectors >> index & 1) == 0) continue;
-    const std::span<uint8_t> sector = stored_block.span().subspan(index * kSectorSize, kSectorSize);
-    if (expected_checksums[index] == kUnknownChecksum || device_.poison().IsUnreadable(sector)) {
+  const auto handle_mismatch = [&](std::span<uint8_t> sector, SectorChecksum checksum) {
+    const size_t index = GetIndexInBlock(get_position(sector));
+    if ((sectors >> index & 1) == 0) return;
+    const Poison& poison = device_.poison();
+    if (checksum == kUnknownChecksum || poison.IsUnreadable(sector)) {
       unverified_sectors |= 1 << index;
-      continue;
+      block.checksums[index] = kUnknownChecksum;
+      return;
     }
-    block.checksums[index] = ComputeSectorChecksum(sector);
-    if (AreChecksumsEqual(block.checksums[index], expected_checksums[index])) continue;
     CountRareBranch("store.split_block_poisoned");
-    device_.poison().FillSectors(sector);
+    poison.FillSectors(sector);
+    poison.StoreLostChecksum(sector, checksum);
     block.checksums[index] = ComputeSectorChecksum(sector);
-  }
+  };
+  table_.VerifySectors({offset, kBlockSize}, stored_block.span(), record_marker, handle_mismatch);
   return unverified_sectors;
 }
 

@@ -9,6 +9,9 @@ namespace sidewinder {
 struct ListedBlock {
   uint64_t offset = 0;
   BlockChecksums checksums{};
+  // For use until the block's write is durable. Sectors that the disk lacks because of a marker still have
+  // it.
+  BlockChecksums initial_checksums{};
 };
 
 struct SplitBlockList {
@@ -28,13 +31,22 @@ struct SplitBlockList {
 // checkpoints start I/O.
 class SplitBlocks final : private WriteBackCache::BlockCompleter {
  public:
+  using ResolutionHandler = absl::AnyInvocable<void(ByteRange, const uint8_t*)>;
+
   SplitBlocks(RetryingDisk& disk, BadBlockDisk& device, WriteBackCache& cache, ChecksumTable& table,
               const ReservedArea& area, const ExtentMap& extents);
+
+  // `handler` gets the range and the contents of marked sectors when write-back has completed their block.
+  void SetResolutionHandler(ResolutionHandler handler) { on_resolved_ = std::move(handler); }
 
   // `range` lies in one block group, `blocks` starts with the blocks that it touches, and `checksums` are
   // those of its sectors.
   void WriteSectors(ByteRange range, const Buffer& blocks, std::span<const SectorChecksum> checksums);
+  // Whole blocks only get a marker, unless the extent is unprotected.
   void WriteZeroes(ByteRange range);
+  // Hides the old contents of `range`, a part of an invalid unit. The caller must then write the rest of each
+  // block that `range` covers only in part.
+  void PadUnit(ByteRange range);
   // Drops the unwritten changes of the block-aligned `range`.
   void DiscardRange(ByteRange range);
 
@@ -45,9 +57,14 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   struct SplitBlock {
     BlockChecksums checksums{};      // Of the cached sectors, except the unverified ones.
     SectorMask written_sectors = 0;  // Since the block was split.
+    SectorMask marked_sectors = 0;   // Had `marker` when the block was completed.
+    BlockMarker marker{};
   };
   struct Completion;
 
+  void WriteZeroData(ByteRange range);
+  void MarkBlocks(ByteRange range, BlockMarker marker);
+  ListedBlock GetListEntry(uint64_t offset) const;
   BlockChecksums ComputeCachedChecksums(uint64_t offset) const;
   // Returns false if the write ends the split.
   bool SplitBlockForWrite(ByteRange range, std::span<const SectorChecksum> checksums);
@@ -56,14 +73,18 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   void CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) override;
   void HandleSplitWrite(ByteRange range) override;
 
+  // Returns false unless the block is split and its marker is in memory.
+  bool CompleteMarkedBlock(uint64_t offset);
   void AwaitChecksumPage(uint64_t page_index, Task on_loaded);
   void FinishCompletion(Completion& completion);
   // Returns false if the block can be neither completed nor retained.
   bool CompleteBlock(uint64_t offset, const Buffer& stored_block);
-  // Poisons each of `sectors` that fails its checksum in `stored_block`, and adds the checksums of the result
-  // to `block`. Returns the sectors whose data or checksum is unavailable.
+  // Poisons each of `sectors` that fails its checksum in `stored_block`, and adds the markers and the
+  // checksums of the result to `block`. Returns the sectors whose data or checksum is unavailable.
   SectorMask VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,
                            SplitBlock& block) const;
+  // Gives the marked ones of `sectors` their contents in `data`, and their checksums in `block`.
+  void ResolveMarker(uint64_t offset, SectorMask sectors, const Buffer& data, SplitBlock& block);
 
   RetryingDisk& disk_;
   BadBlockDisk& device_;  // Below `disk_`.
@@ -71,6 +92,7 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   ChecksumTable& table_;
   const ReservedArea& area_;
   const ExtentMap& extents_;
+  ResolutionHandler on_resolved_ = [](ByteRange, const uint8_t*) {};
   absl::btree_map<uint64_t, SplitBlock> blocks_;                   // By offset.
   absl::flat_hash_map<uint64_t, std::vector<Task>> page_waiters_;  // By the index of a page being loaded.
 };

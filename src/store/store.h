@@ -165,7 +165,7 @@ class Store {
                                StatusCallback callback) = 0;
 
   // `handler` gets the bytes that a kBackground write will later cause as kMetadata, such as its write-back
-  // and the padding of its units. It runs before the write's callback, and must not call the store.
+  // and the update of its checksums. It runs before the write's callback, and must not call the store.
   virtual void SetDeferredWorkHandler(std::function<void(uint64_t byte_count)> handler) = 0;
 
   // True while a write waits for write-back or a checkpoint to free space. Later writes would queue behind

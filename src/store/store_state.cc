@@ -9,16 +9,12 @@ constexpr uint64_t kMaxCacheSize = 128 * kMiB;
 constexpr size_t kExtentsPerReleaseStep = 2048;
 static_assert(kBlockGroupSize % kMinExtentSize == 0, "a journal record must lie in one block group");
 
-void StoreZeroes(StoreState& state, ByteRange range, ExtentIndex extent) {
-  state.split_blocks.WriteZeroes({state.layout.GetDiskOffset(extent, range.offset), range.length});
-}
-
 // The parts of the first and the last unit that a first write leaves out must not show the extent's old data.
-void ZeroUnitRemainders(StoreState& state, ByteRange range, ExtentIndex extent) {
+void PadUnitRemainders(StoreState& state, ByteRange range, ExtentIndex extent) {
   const uint64_t unit_size = state.layout.GetUnitSize();
   ForEachRemainder(AlignOutward(range, unit_size), range, [&](ByteRange remainder) {
     if ((state.extents.GetValidUnits(extent) & GetRangeMask(remainder, unit_size)) != 0) return;
-    StoreZeroes(state, remainder, extent);
+    state.split_blocks.PadUnit({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
   });
 }
 
@@ -33,21 +29,21 @@ void ApplyWrite(StoreState& state, const JournalEntry& entry) {
     state.split_blocks.DiscardRange(disk_range);
     if (state.area.IsAllocated()) state.checksums.SetChecksums(disk_range.offset, entry.checksums);
   } else {
-    ZeroUnitRemainders(state, record.range, record.extent);
+    PadUnitRemainders(state, record.range, record.extent);
     state.split_blocks.WriteSectors(disk_range, entry.payload, entry.checksums);
   }
   const uint64_t written_units = GetRangeMask(record.range, state.layout.GetUnitSize());
   state.extents.SetValidUnits(record.extent, state.extents.GetValidUnits(record.extent) | written_units);
 }
 
-// Whole units become invalid. The rest of `range` is overwritten with zeroes where it is valid.
+// Whole units become invalid. The rest of `range` is zeroed where it is valid.
 void ZeroExtentPart(StoreState& state, ByteRange range, ExtentIndex extent) {
   const uint64_t unit_size = state.layout.GetUnitSize();
   const uint64_t valid_units = state.extents.GetValidUnits(extent);
   const ByteRange units = AlignInward(range, unit_size);
   ForEachRemainder(range, units, [&](ByteRange remainder) {
     if ((valid_units & GetRangeMask(remainder, unit_size)) == 0) return;
-    StoreZeroes(state, remainder, extent);
+    state.split_blocks.WriteZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
   });
   if (units.length == 0) return;
   state.split_blocks.DiscardRange({state.layout.GetDiskOffset(extent, units.offset), units.length});

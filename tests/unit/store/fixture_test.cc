@@ -7,7 +7,8 @@
 // unfinished one. The checkpoint of store-v3.img.gz has a retained sector, and a checksum log that starts
 // inside its ring. store-v4.img.gz has page versions, and checksum pages that moved while they were
 // unreadable. store-v4-misaligned.img.gz lost power inside a checkpoint, and has partly written blocks in the
-// log, in the journal and among the retained sectors.
+// log, in the journal and among the retained sectors. store-v4-split.img.gz has the same contents, and its
+// checkpoint lists split blocks, one of them with a block marker.
 
 #include <gmock/gmock.h>
 
@@ -139,7 +140,7 @@ TEST_F(StoreImageTest, Format4SurvivesTheLossOfARangeAroundEitherVersionTable) {
 }
 
 class MisalignedImageTest : public StoreImageTest, public testing::WithParamInterface<std::string> {};
-INSTANTIATE_TEST_SUITE_P(Formats, MisalignedImageTest, testing::Values("v4-misaligned"));
+INSTANTIATE_TEST_SUITE_P(Formats, MisalignedImageTest, testing::Values("v4-misaligned", "v4-split"));
 
 TEST_P(MisalignedImageTest, KeepsItsPartlyWrittenBlocks) {
   LoadImage(GetParam());
@@ -170,7 +171,7 @@ class FirstMountTest : public StoreImageTest, public testing::WithParamInterface
         ForEachPart(range, 64 * kKiB, [&](ByteRange part) {
           const absl::StatusOr<Buffer> data = Read(replica_id, part);
           lines.push_back(data.ok() ? std::to_string(ComputeChecksum(data->span(), part.offset))
-                                    : data.status().ToString());
+                                    : std::string(data.status().message()));
         });
       }
     }
@@ -178,8 +179,8 @@ class FirstMountTest : public StoreImageTest, public testing::WithParamInterface
   }
 };
 INSTANTIATE_TEST_SUITE_P(Formats, FirstMountTest,
-                         testing::Values("v1", "v1-full", "v2", "v2-relocation", "v3", "v4",
-                                         "v4-misaligned"));
+                         testing::Values("v1", "v1-full", "v2", "v2-relocation", "v3", "v4", "v4-misaligned",
+                                         "v4-split"));
 
 TEST_P(FirstMountTest, CrashAtEveryWriteLosesNothing) {
   LoadImage(GetParam());

@@ -100,6 +100,23 @@ TEST_F(SplitBlockTest, MoreBlocksThanOneListHoldsSurviveACrashAtEveryOperation) 
   EXPECT_EQ(max_list_size_, layout_.GetMaxListedBlockCount());
 }
 
+TEST_F(SplitBlockTest, UnlistedBlockThatIsCoveredAfterTheSealKeepsItsEarlierSector) {
+  const uint64_t unlisted_offset = layout_.GetMaxListedBlockCount() * kBlockSize;
+  WriteOneSectorPerBlock({0, unlisted_offset + kBlockSize}, 2);
+  bool is_sealed = false;
+  disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
+    // A pass must not make up for the log.
+    if (is_sealed && operation.range.Overlaps({GetReservedArea().GetChecksumPageOffset(0), 2 * kBlockSize}))
+      return 10s;
+    return operation.kind == Kind::kFlush && !std::exchange(is_sealed, true) ? 1s : 0s;
+  };
+  ASSERT_TRUE(scheduler.RunUntil([&] { return is_sealed; }));
+  FillRanges({{unlisted_offset, kSectorSize}, {unlisted_offset + 2 * kSectorSize, 6 * kSectorSize}}, 3);
+  scheduler.RunFor(2s);
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  ExpectContents();
+}
+
 TEST_F(SplitBlockTest, MisalignedWritesAndDiscardsSurviveACrashAtEveryOperation) {
   CrashAtEveryOperation([this] {
     FillRanges(
@@ -131,7 +148,7 @@ TEST_F(SplitBlockTest, BlockThatIsSplitAfterItsUnflushedWriteIsListedBeforeItsRe
 TEST_F(SplitBlockTest, HotBlocksThatFillTheListDoNotStopCheckpoints) {
   const ByteRange hot_range{0, 2 * layout_.GetMaxListedBlockCount() * kBlockSize};
   ObserveWritesInPlace();
-  for (uint8_t value = 2; value < 2 + 3 * layout_.GetJournalSize() / hot_range.length; ++value)
+  for (uint64_t value = 2; value < 2 + 3 * layout_.GetJournalSize() / hot_range.length; ++value)
     WriteOneSectorPerBlock(hot_range, value);
   EXPECT_THAT(unlisted_offsets_, IsEmpty());
   ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
@@ -149,6 +166,10 @@ TEST_F(SplitBlockTest, CompletionPoisonsCorruptAndOutdatedSectors) {
     EXPECT_THAT(FindDamage(kReplicaId, {0, kMiB}),
                 ElementsAre(ByteRange{1536, 512}, ByteRange{4096, 512}, ByteRange{5120, 3072}));
     EXPECT_TRUE(IsFilledWith(kReplicaId, {kBlockSize + kSectorSize, kSectorSize}, 3));
+    const std::vector<uint32_t> lost_checksums = GetLostChecksums(Read(kReplicaId, {0, kBlockSize}).status());
+    ASSERT_EQ(lost_checksums.size(), 1);
+    EXPECT_TRUE(AreChecksumsEqual(lost_checksums[0],
+                                  ComputeSectorChecksum(CreateFilledBuffer(kSectorSize, 1).span())));
     ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
   }
 }
