@@ -65,7 +65,7 @@ The sequences need neither contact nor a clock, and no list of sources. Comparin
 | A VM starts at its first write's submission, not its acknowledgement | Behind a frozen disk, the source would resume before it. |
 | A VM resumes when its write runs, not when it arrives | A write that is held under the same sequence may be older than the other VM's. |
 | A VM that is busy when its host gives up the volume does not resume | Otherwise a terminated VM that empties its queue revokes the successor that was booted on the standby. |
-| A VM whose first write arrives while the peer holds one is never revoked | The model found the same loss of the live VM without it, in 12 steps, after I had argued it away by timing. |
+| A VM whose first write arrives while the peer holds one is never revoked | The model found the same loss of the live VM without it, in 11 steps, after I had argued it away by timing. |
 | The source's host keeps the volume until the peer has answered | A first version made the destination ask before each handover. That delayed a live VM in a partition, and still raced with a partition that began after the answer. |
 
 Two further cases of [bug-terminated-destination-write.md](bug-terminated-destination-write.md) needed other means:

@@ -202,6 +202,7 @@ def test_vhost_user_vm_that_was_refused_as_a_second_client_keeps_its_record(clus
     guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user")
     socket_link.symlink_to(attachment["vhost_user_socket_path"])
     wait_until(lambda: "refused a second front end" in read_host_log(cluster), "the old VM reconnects")
+    check_promise(cluster.get_volume("vol0")["attachment"]["has_lost_client"], "the old VM has no record")
     guest.write_data(0, NEW_DATA)
     guest.kill()
     time.sleep(2.5)  # QEMU reconnects every second.
