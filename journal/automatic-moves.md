@@ -8,10 +8,10 @@ An independent model tester ran four cases against 2.0.1. All figures below are 
 
 | Case | 2.0.1 | Now |
 | --- | --- | --- |
-| Three thin volumes of 400 MiB fill two of six disks of 1 GiB, at 8 MiB/s after a fast start | `ENOSPC` with disks at 100, 100, 0, 0, 0 and 0%. `rebalance` found no move. | No error, and no volume on one copy. One run. |
-| The same with one filling disk | Volumes dropped to one copy | The same. One run. |
-| Four volumes with four reads each in flight share two of eight disks of 400 IOPS | 790 IOPS | 1,963 and 2,356 IOPS after 40 s, in two runs |
-| A server freezes for 7 s of every 10 s, for 90 s, with `rebuild_delay=10s` | One copy for 82% of the time, and nothing moved | 33% of the time, and the server ends empty. One run. |
+| Three thin volumes of 400 MiB fill two of six disks of 1 GiB, at 8 MiB/s after a fast start | `ENOSPC` with disks at 100, 100, 0, 0, 0 and 0%. `rebalance` found no move. | No error, and no volume on one copy. Two runs. |
+| The same with one filling disk | Volumes dropped to one copy | No error, and no volume on one copy. Two runs. |
+| Four volumes with four reads each in flight share two of eight disks of 400 IOPS | 790 IOPS | 1,963, 2,327 and 2,356 IOPS after 40 s |
+| A server freezes for 7 s of every 10 s, for 90 s, with `rebuild_delay=10s` | One copy for 82% of the time, and nothing moved | 32% and 33% of the time, and the server ends empty |
 | Two empty servers' data ports are closed to hosts | A rebuild alternated between them for good | It tries each once, and ends on a third server after about 70 s |
 
 ## Where the history lives
@@ -66,12 +66,13 @@ the case stayed at 780 IOPS. That test is built to avoid false ejections. Compar
 The server now measures queue depth and latency of guest requests, which needs no model of the device. The price is that a device with a high constant latency also counts as hot. Its replicas still move only to a disk that answers twice as fast.
 
 How long to wait? The target of 40 s needs about 10 s, and a burst of a minute must not start copies of an hour. No constant does both. The wait is therefore the duration of the copy itself, as in the ski rental problem.
+In one run of 60 s of the reference burst, with 48 volumes of uneven load on 24 disks, two disks were reported as hot and nothing moved.
 
 | Change | IOPS in the case above |
 | --- | --- |
 | None | 766–790 |
 | Four moves | 1,552 |
-| Also splitting short queues of reads | 1,963 and 2,356 |
+| Also splitting short queues of reads | 1,963 to 2,356 |
 
 With moves alone each volume got about 390 IOPS, the rate of one disk, although it had two. The host sent all reads to the replica with the lower median latency until eight were outstanding. It now adds the interval between replies for each
 outstanding read, if that interval is at least 1 ms. In the simulator, one volume with four reads on two such disks had got 489 IOPS, and now gets over 680. The threshold keeps the path of fast disks as it was.
