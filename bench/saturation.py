@@ -43,7 +43,7 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--pass-count", type=float, default=2,
                         help="C is measured over this many checksum passes of that server's mean disk")
     parser.add_argument("--max-capacity-seconds", type=float, default=120, help="bounds that measurement")
-    parser.add_argument("--steady-seconds", type=float, default=10, help="of each phase without a fault")
+    parser.add_argument("--steady-seconds", type=float, default=10, help="of the other fault-free phases")
     parser.add_argument("--freeze-seconds", type=float, default=4, help="length of each freeze")
     parser.add_argument("--heal-timeout-seconds", type=float, default=120, help="of a resync or a drain")
     return parser.parse_args(command_line)
@@ -80,8 +80,9 @@ def run_resource(arguments: argparse.Namespace, resource_name: str) -> Saturatio
         writes_per_pass = WRITES_PER_CHECKSUM_PASS * arguments.disks_per_server
         try:
             run.measure_capacities(arguments.pass_count * writes_per_pass)
-            for load_factor in arguments.load_factors:
-                run.run_freeze_cycle(load_factor)
+            # A load below C must hold through the passes too, so it lasts as long as the measurement of C.
+            for factor in arguments.load_factors:
+                run.run_freeze_cycle(factor, arguments.steady_seconds if factor > 1 else run.capacity_seconds)
         except TimeoutError as error:
             log_progress(str(error))
             run.result.abort_reason = "the cluster did not recover without load"

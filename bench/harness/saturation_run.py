@@ -96,6 +96,7 @@ class SaturationRun:
         self._meter = PhaseMeter(self._cluster, [self._load, quiet_load])
         self._loads_by_phase: dict[str, tuple[float, float]] = {}  # The offered load and the capacity.
         self.result = SaturationResult()
+        self.capacity_seconds = 0.0  # The length of the measurement of C.
 
     def _start_phase(self, name: str, load_factor: float = 0, capacity_iops: float = 0) -> None:
         log_progress(f"phase {name}")
@@ -130,6 +131,7 @@ class SaturationRun:
             self._start_phase("capacity")
             result.capacity_iops = controller.run(arguments.max_capacity_seconds, write_count)
             self._meter.start_phase("capacity-drain")
+            self.capacity_seconds = self._meter.phases["capacity"].seconds
             self._load.drain_requests(RESTORE_TIMEOUT_SECONDS)
             self._start_phase("light", LIGHT_LOAD_FACTOR, result.capacity_iops)
             time.sleep(arguments.steady_seconds)
@@ -143,14 +145,14 @@ class SaturationRun:
         result.fault_free_ejections = [event for event in ejections
                                        if event["unix_microseconds"] < freeze_unix_seconds * 1e6]
 
-    def run_freeze_cycle(self, load_factor: float) -> None:
+    def run_freeze_cycle(self, load_factor: float, steady_seconds: float) -> None:
         arguments, result = self._arguments, self.result
         fault_capacity_iops = (min(result.capacity_iops, result.degraded_capacity_iops)
                                * (1 - GUARANTEED_RESYNC_SHARE))
         cycle = FreezeCycle(load_factor)
         with self._run_step() as ejections:
             self._start_phase(cycle.get_phase_name("steady"), load_factor, result.capacity_iops)
-            time.sleep(arguments.steady_seconds)
+            time.sleep(steady_seconds)
             self._start_phase(cycle.get_phase_name("freeze"), load_factor, fault_capacity_iops)
             freeze_unix_seconds = time.time()
             self._scenario.freeze_shared_server(arguments.freeze_seconds)
