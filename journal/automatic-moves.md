@@ -91,6 +91,14 @@ absence the operator accepts. The verdict is per disk, so one bad disk does not 
 A host's stuck resync to a server that reports no fault is the only evidence that a data port is closed. One host's word marks the server for that volume only. Half of the server's hosts mark it for all.
 Both marks are preferences, since a second copy on a doubtful server is better than none.
 
+## An independent model tester's runs
+
+Five guests filled 700 MiB on two disks of 430 MiB beside three empty ones, while a controller, a host or a server was killed or frozen every 6 s. In three of three runs no write failed, every block read back,
+and four or five moves were made. A resize, an attach and a deletion during the automatic move of a detached volume worked. Two finds:
+
+- A move whose copy had not started showed "0 B remaining". It now shows its source's allocated space.
+- A disk that is not overcommitted is left at 97% and raises `DISK_FULL`, beside disks at 32%. No write can fail there, so that stays until snapshots make it matter.
+
 ## Not done
 
 - A host that cannot reach a server teaches only the affected volume. Its other volumes may each try that server once.

@@ -267,7 +267,7 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
       status.set_resync_remaining_bytes(status.resync_remaining_bytes() +
                                         replica.report->resync_remaining_bytes());
     }
-    for (pb::admin::Move& move : ListActiveMoves(*volume, health)) {
+    for (pb::admin::Move& move : ListActiveMoves(*volume, health, fleet.topology)) {
       if (status.moves_size() < kMaxListedMoveCount) *status.add_moves() = std::move(move);
     }
     findings.AddIf(health.state == Volume::STALLED, kVolumeStalled, name);

@@ -70,7 +70,8 @@ pb::admin::Move DescribeMove(const pb::VolumeRecord& volume, const pb::VolumeRec
   return description;
 }
 
-std::vector<pb::admin::Move> ListActiveMoves(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+std::vector<pb::admin::Move> ListActiveMoves(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                             const Topology& topology) {
   std::vector<pb::admin::Move> descriptions;
   for (const ReplicaAssessment& replica : health.replicas) {
     const ReplicaId replica_id = replica.location->replica_id();
@@ -81,7 +82,11 @@ std::vector<pb::admin::Move> ListActiveMoves(const pb::VolumeRecord& volume, con
                            (old_replica != nullptr && old_replica->retiring());
     if (replica.location->retiring() || !is_active) continue;
     descriptions.push_back(DescribeMove(volume, move, *replica.location));
-    descriptions.back().set_remaining_bytes(replica.report->resync_remaining_bytes());
+    const bool has_copy_started = replica.IsInSync() || replica.report->resync_remaining_bytes() > 0 ||
+                                  replica.state == pb::admin::Replica::RESYNCING;
+    descriptions.back().set_remaining_bytes(
+        has_copy_started ? replica.report->resync_remaining_bytes()
+                         : topology.GetAllocatedBytes(GetCopySource(volume, move.old_replica_id())));
   }
   return descriptions;
 }

@@ -16,7 +16,8 @@ pb::VolumeRecord::Move MakeMoveRecord(const RepairStep& step, uint64_t unix_mill
 pb::admin::Move DescribeMove(const pb::VolumeRecord& volume, const pb::VolumeRecord::Move& move,
                              const pb::ReplicaLocation& target);
 // Describes each replica that is still being filled, or whose predecessor is still in the layout.
-std::vector<pb::admin::Move> ListActiveMoves(const pb::VolumeRecord& volume, const VolumeHealth& health);
+std::vector<pb::admin::Move> ListActiveMoves(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                                             const Topology& topology);
 
 // Returns the move that added `replica_id`, or null.
 const pb::VolumeRecord::Move* FindMoveTo(const pb::VolumeRecord& volume, ReplicaId replica_id);

@@ -65,6 +65,16 @@ def test_pause_outlives_the_controller_and_status_explains_moves(start_cluster):
     assert "remaining: the disk is running out of space" in cluster.run("status").stdout
 
 
+def test_move_that_waits_for_a_host_shows_its_size(start_cluster):
+    cluster = start_cluster(servers=3, disks_per_server=1)
+    write_mib(cluster.create_attached_volumes(1, "1G", lambda index: ("server0", "server1")).values(), 0)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "stop", "host0")
+    cluster.run("volume", "move", "vol0", "--from", "server0")
+    wait_until(lambda: any(move["remaining_bytes"] >= MIB for move in cluster.run_json("status")["moves"]),
+               "status shows the bytes to copy", 20)
+
+
 def test_busy_volumes_leave_hot_disks(start_cluster, start_load):
     cluster = start_cluster(servers=8, disks_per_server=1)
     uris = cluster.create_attached_volumes(4, "1G", lambda index: ("server0", "server1"))
