@@ -30,7 +30,7 @@ struct BlockUpdater {
   absl::AnyInvocable<void(size_t)> confirm_block;
 };
 
-// `get_max_concurrency` limits the operations up to the write, and so the rate of the later ones.
+// `get_max_concurrency` limits the reads and writes in flight, and is evaluated after each of them.
 void UpdateBlocks(RetryingDisk& disk, const std::vector<uint64_t>& offsets,
                   ConcurrencyLimit get_max_concurrency, BlockUpdater updater, Task on_finished);
 

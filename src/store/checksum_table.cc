@@ -13,6 +13,10 @@ constexpr uint64_t kMinCacheSize = 32 * kMiB;          // Less on a disk under 4
 // Each of these starts a pass.
 constexpr size_t kMaxChangedPageCount = 32768;
 constexpr double kMaxLogFillRatio = 0.25;
+// A pass should end when the changes for the next one reach this fill ratio, and runs at full concurrency
+// when they are this far ahead of that schedule.
+constexpr double kPassDeadlineFillRatio = 0.75;
+constexpr double kMaxPassLag = 0.3;
 // Beyond either of these, an unreadable page moves to a spare block.
 constexpr size_t kMaxRetainedPageCount = kMaxChangedPageCount / 4;
 constexpr double kMaxRetainedFillRatio = kMaxLogFillRatio / 2;
@@ -271,19 +275,35 @@ BlockChecksums ChecksumTable::GetKnownChecksums(uint64_t offset) const {
   return checksums;
 }
 
-bool ChecksumTable::IsFull() const {
+double ChecksumTable::GetPassProgress() const {
   const size_t page_count = writing_changes_.GetPageCount();
-  const double progress =
-      page_count == 0 ? 1 : 1 - (unwritten_page_count_ + unconfirmed_pages_.size()) / (2.0 * page_count);
+  return page_count == 0 ? 1 : 1 - (unwritten_page_count_ + unconfirmed_pages_.size()) / (2.0 * page_count);
+}
+
+double ChecksumTable::GetNextPassFillRatio() const {
+  return std::max({log_.GetRecentFillRatio() / kMaxLogFillRatio,
+                   static_cast<double>(changes_.GetPageCount()) / kMaxChangedPageCount,
+                   changes_.GetMemorySize() / (GetCapacity() / 4.0)});
+}
+
+bool ChecksumTable::IsFull() const {
+  const double progress = GetPassProgress();
   return changes_.GetMemorySize() >= GetCapacity() * (3 + progress) / 8 ||
-         (page_count > kMaxAwaitedPageCount &&
+         (writing_changes_.GetPageCount() > kMaxAwaitedPageCount &&
           log_.GetRecentFillRatio() >= kMaxLogFillRatio * (1 + progress / 3));
 }
 
 void ChecksumTable::StartPassIfDue() {
-  if (log_.GetRecentFillRatio() >= kMaxLogFillRatio || changes_.GetPageCount() >= kMaxChangedPageCount ||
-      changes_.GetMemorySize() >= GetCapacity() / 4)
-    StartPass();
+  if (GetNextPassFillRatio() >= 1) StartPass();
+}
+
+// The concurrency rises only as far as the pass needs to keep up with new changes, so its operations spread
+// over the time until the next one. It is at its maximum before IsFull makes writes wait.
+size_t ChecksumTable::GetPassConcurrency() const {
+  const double lag = GetNextPassFillRatio() - kPassDeadlineFillRatio * GetPassProgress();
+  const double urgency = on_sealed_ ? 1 : std::clamp(lag / kMaxPassLag, 0.0, 1.0);
+  // A write costs up to three operations here, and two in write-back. The pass also starts late.
+  return 1 + urgency * urgency * 2 * cache_.GetMaxConcurrency();
 }
 
 // A pass reads, writes and verifies each changed page, and writes both copies of its version.
@@ -345,7 +365,7 @@ void ChecksumTable::StartPass() {
     unconfirmed_pages_.erase((*page_indexes)[index]);
   };
   UpdateBlocks(
-      disk_, offsets, [this] { return cache_.GetMaxConcurrency(); }, std::move(updater),
+      disk_, offsets, [this] { return GetPassConcurrency(); }, std::move(updater),
       [this] { versions_.WriteDirtyBlocks(cache_.GetMaxConcurrency(), [this] { FinishPass(); }); });
 }
 

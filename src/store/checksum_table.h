@@ -125,6 +125,10 @@ class ChecksumTable {
   void RepairStoredPage(const Page& page, const Buffer& bytes);
   uint64_t GetSectorOffset(uint64_t page_index, size_t index) const;
 
+  double GetPassProgress() const;       // From 0 to 1.
+  double GetNextPassFillRatio() const;  // The next pass is due at 1.
+  size_t GetPassConcurrency() const;
+
   // The steps of a pass.
   bool IsPassRunning() const { return writing_changes_.GetPageCount() > 0 || is_pass_delayed_; }
   void StartPass();
