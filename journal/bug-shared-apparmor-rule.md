@@ -1,4 +1,4 @@
-# Every confined QEMU can open every volume's socket (open)
+# Every confined QEMU could open every volume's socket
 
 **Found by** a model reviewer of the manual (K37).
 
@@ -14,6 +14,6 @@
 | The daemon admits the first AppArmor label that connects | A compromised QEMU can be the first. |
 | The daemon looks for the socket in the client's command line | A process can rewrite it, and a hot-plugged disk is not in it. |
 
-**Why it stays.** Only libvirt knows which domain has which disk, so the remedy lies in `virt-aa-helper`.
+**Fix.** Release 3.0 has [permits](guest-confinement.md).
 
-**Test.** `tests/integration/cases/test_guest_confinement.py`, expected to fail.
+**Test.** `tests/integration/cases/test_guest_confinement.py`.

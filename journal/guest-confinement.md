@@ -37,6 +37,11 @@ With Debian 12's kernel, AppArmor and libvirt 9.0 in a VM, once: a start, a hot 
 a managed save and restore of a domain with a hot-plugged disk, and a destroy. Each left exactly the expected permits. A migration was not run; it calls the same `prepare` hook.
 `test_guest_confinement.py` checks both sockets with a substituted `/proc/PID/attr`, since a test machine's kernel may lack AppArmor.
 
+## A connection outlived its permit
+
+An independent model tester showed that permits were checked only at a connect. A QEMU that kept its connection after an unplug stayed connected when another domain got the volume, and could read that tenant's writes.
+The daemon now remembers the permit of each admitted process, and before any session starts, closes the connections of those whose permit is gone. That needs no timer or watch, since the next tenant must connect before it writes.
+
 ## Limits
 
 - Without AppArmor, libvirt's QEMUs can trace each other, so there is no isolation to keep.

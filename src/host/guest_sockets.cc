@@ -10,7 +10,6 @@
 #include <sstream>
 
 #include "base/status_macros.h"
-#include "host/guest_access.h"
 #include "host/private_directory.h"
 #include "protocol/disk_serial.h"
 #include "service/files.h"
@@ -164,12 +163,13 @@ bool GuestSockets::HasClient() const {
 void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session) {
   constexpr size_t kMaxWaitingClientCount = 2 * NbdServer::kMaxConnectionCount;
   if (waiting_client_count_ == kMaxWaitingClientCount ||
-      !HasGuestAccess(GetPeerProcess(socket.get()).process_id, attachment_.assignment().layout()))
+      !guest_access_.AdmitProcess(GetPeerProcess(socket.get()), attachment_.assignment().layout()))
     return;
   ++waiting_client_count_;
   attachment_.router().SynchronizeWithPeer(admission_scope_.Bind(
       [this, socket = std::move(socket), start_session = std::move(start_session)]() mutable {
         --waiting_client_count_;
+        CloseConnectionsWithoutPermit();
         attachment_.CancelAbandonedRequests();
         const pb::Assignment& assignment = attachment_.assignment();
         const ProcessIdentity process = GetPeerProcess(socket.get());
@@ -180,6 +180,13 @@ void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionS
         }
         start_session(std::move(socket), process.Encode(), *std::move(registration));
       }));
+}
+
+void GuestSockets::CloseConnectionsWithoutPermit() {
+  for (const uint64_t guest_id : guest_access_.ListGuestsWithoutPermit()) {
+    nbd_server_.CloseProcessConnections(guest_id);
+    vhost_user_export_->CloseProcessConnection(guest_id);
+  }
 }
 
 void GuestSockets::StartVhostUserSession(VhostUserOptions::SessionStarter start_session,

@@ -10,6 +10,7 @@
 #include "frontend/nbd/nbd_server.h"
 #include "frontend/vhost_user/vhost_user_export.h"
 #include "host/client_registry.h"
+#include "host/guest_access.h"
 #include "host/write_fence.h"
 #include "runtime/unix_socket.h"
 
@@ -56,6 +57,8 @@ class GuestSockets {
  private:
   // Runs `start_session` once no write of an earlier connection, on either host, can follow the client's.
   void AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session);
+  // Keeps a domain that has lost the volume from reading what a later client writes.
+  void CloseConnectionsWithoutPermit();
   void StartVhostUserSession(VhostUserOptions::SessionStarter start_session, FileDescriptor socket,
                              uint64_t guest_id, std::shared_ptr<void> registration);
   void StartNbdSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration);
@@ -73,6 +76,7 @@ class GuestSockets {
   const std::filesystem::path vhost_user_path_;
   const std::filesystem::path run_path_prefix_;
   const std::filesystem::path outdated_path_;  // Lists the outdated guests between two attachments.
+  GuestAccess guest_access_;
   ClientRegistry clients_;
   WriteFence write_fence_;
   NbdServer nbd_server_;

@@ -30,6 +30,12 @@ void NbdServer::CloseConnections() {
   for (nbd::Session& session : sessions_) session.Close();
 }
 
+void NbdServer::CloseProcessConnections(uint64_t process_id) {
+  for (nbd::Session& session : sessions_) {
+    if (session.process_id() == process_id && !session.IsClosed()) session.Close();
+  }
+}
+
 bool NbdServer::HasActiveSession() const { return std::ranges::any_of(sessions_, &nbd::Session::IsActive); }
 
 bool NbdServer::HasFinalRequests() const {

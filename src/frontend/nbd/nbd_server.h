@@ -48,6 +48,8 @@ class NbdServer final : private nbd::Session::Owner {
 
   // Closes every connection. Requests that the device has received still complete.
   void CloseConnections();
+  // The same for the open connections of one process.
+  void CloseProcessConnections(uint64_t process_id);
 
   // True if a connection is open, or has ended with NBD_CMD_DISC and still has requests at the device.
   bool HasActiveSession() const;

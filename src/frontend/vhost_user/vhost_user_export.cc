@@ -49,6 +49,10 @@ class ListeningExport final : public VhostUserExport {
     if (session_ && session_->HasPeerClosed()) EndSession();
   }
 
+  void CloseProcessConnection(uint64_t guest_id) override {
+    if (session_ && session_guest_id_ == guest_id) CloseConnection();
+  }
+
  private:
   vhost_user::ProxyLock GetProxyLock(uint64_t guest_id) const {
     return {proxy_paths_.public_socket_path.parent_path(), options_.proxy_lock_key + (guest_id << 2)};
@@ -91,6 +95,7 @@ class ListeningExport final : public VhostUserExport {
   void StartSession(FileDescriptor frontend_socket, FileDescriptor proxy_socket, uint64_t guest_id,
                     std::shared_ptr<void> registration) {
     registration_ = std::move(registration);
+    session_guest_id_ = guest_id;
     const bool has_proxy = proxy_socket.IsOpen();
     session_.emplace(loop_, device_, GetTracker(), guest_id,
                      std::move(has_proxy ? proxy_socket : frontend_socket), name_,
@@ -122,6 +127,7 @@ class ListeningExport final : public VhostUserExport {
   vhost_user::ProxyPaths proxy_paths_;
   FileDescriptor proxied_socket_;  // The front end's, if the session has started with a proxy.
   std::shared_ptr<void> registration_;
+  uint64_t session_guest_id_ = 0;
   std::optional<vhost_user::Session> session_;
   std::optional<vhost_user::ProxyListener> proxy_listener_;  // Outlives `listener_`; see Proxy.
   std::unique_ptr<UnixListener> listener_;

@@ -57,6 +57,8 @@ class VhostUserExport {
   virtual bool IsConnected() const = 0;
   // Ends the connection now if the front end has closed it.
   virtual void CloseDroppedConnection() = 0;
+  // Ends the connection, for its proxy too, if its client is `guest_id`.
+  virtual void CloseProcessConnection(uint64_t guest_id) = 0;
 };
 
 }  // namespace sidewinder

@@ -5,6 +5,7 @@ The kernel of a test machine may lack AppArmor. So the host daemon runs in a mou
 """
 
 import os
+import select
 import socket
 import struct
 import subprocess
@@ -21,6 +22,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace nee
 
 ACCESS_PROGRAM = REPOSITORY_ROOT / "packaging/libvirt/guest_access.py"
 UUIDS = {"vm0": uuid4(), "vm1": uuid4()}
+GET_FEATURES_REQUEST = struct.pack("<III", 1, 1, 0)
 
 
 class ConfinedHost:
@@ -68,9 +70,12 @@ class ConfinedHost:
         xml = self.describe_domain(domain, volumes, extra_xml)
         assert self.run_program(self._hook_path, domain, operation, "begin", "-", input=xml).stdout == ""
 
+    def select_domain(self, domain):
+        self._label_path.write_text(f"libvirt-{UUIDS[domain]} (enforce)\n" if domain else "unconfined\n")
+
     def list_open_volumes(self, domain):
         """Returns the volumes whose sockets answer a process of `domain`, or an unconfined one for None."""
-        self._label_path.write_text(f"libvirt-{UUIDS[domain]} (enforce)\n" if domain else "unconfined\n")
+        self.select_domain(domain)
         volumes = [name for name, attachment in self.attachments.items() if is_nbd_open(attachment)]
         assert volumes == [name for name in self.attachments
                            if is_vhost_user_open(self.get_socket_path(name))]
@@ -86,12 +91,11 @@ def is_nbd_open(attachment):
 
 
 def is_vhost_user_open(path):
-    get_features_request = struct.pack("<III", 1, 1, 0)
     with socket.socket(socket.AF_UNIX) as client:
         client.settimeout(30)
         try:
             client.connect(path)
-            client.sendall(get_features_request)
+            client.sendall(GET_FEATURES_REQUEST)
             return client.recv(20) != b""
         except ConnectionError:
             return False
@@ -131,3 +135,23 @@ def test_hot_plug_takes_a_volume_from_the_domain_that_unplugged_it(host):
     for arguments, message in ((["vm2", host.get_socket_path("vol0")], "is not running"),
                                (["vm0", "vol1"], "is not a volume's socket")):
         assert message in host.run_program(ACCESS_PROGRAM, "allow", *arguments, check=False).stderr
+
+
+@pytest.mark.parametrize("protocol", ["nbd", "vhost"])
+def test_connection_ends_when_another_domain_uses_the_volume(host, protocol):
+    host.store_status("vm0", ["vol0"])
+    host.run_program(ACCESS_PROGRAM, "refresh")
+    assert host.list_open_volumes("vm0") == ["vol0"]
+    with socket.socket(socket.AF_UNIX) as client:
+        client.settimeout(5)
+        client.connect(host.get_socket_path("vol0").replace(".vhost", f".{protocol}"))
+        if protocol == "vhost":
+            client.sendall(GET_FEATURES_REQUEST)
+        assert client.recv(4096) != b""
+        host.store_status("vm0", [])  # The disk is unplugged, but its QEMU keeps the connection.
+        host.call_hook("vm1", "prepare", ["vol0"])
+        host.select_domain("vm1")
+        assert is_nbd_open(host.attachments["vol0"])
+        check_promise(select.select([client], [], [], 2)[0] and client.recv(1) == b"",
+                      "the former domain is still connected")
+    assert host.list_open_volumes("vm1") == ["vol0"]
