@@ -25,3 +25,6 @@ ends the approval beside a peer that has just filled.
 **Not covered.** The path can disappear after the approval, as the disk can die then. An edit of `disks` in the configuration is noticed only at the restart, and destroys nothing.
 
 **Test.** tests/integration/cases/test_disk_paths.py, and `test_peer_on_a_full_disk_does_not_count`.
+
+**A hung path,** found by an independent model tester with a FUSE mount that has no daemon, kept the server from exiting, and `ok-to-stop` refused while `status` showed nothing. The thread is no longer joined, and a lookup of 5 s counts
+as a lost path. The server's other paths are not checked meanwhile, so `ok-to-stop` counts on none of its disks. A flapping path is emptied at its first loss, and loses nothing.

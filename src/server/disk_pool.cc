@@ -15,7 +15,8 @@ absl::StatusOr<std::unique_ptr<DiskPool>> DiskPool::Create(
     const ServerConfig& config, const std::function<void()>& state_change_handler) {
   SW_ASSIGN_OR_RETURN(auto missing_disk_thread, LoopThread::Start("missing-disk"));
   std::unique_ptr<DiskPool> pool(new DiskPool(config, std::move(missing_disk_thread)));
-  pool->paths_.emplace(config.disk_paths, state_change_handler);
+  pool->paths_ = std::make_shared<DiskPathMonitor>(config.disk_paths, state_change_handler);
+  DiskPathMonitor::StartChecks(pool->paths_);
   const size_t shared_thread_count =
       config.thread_sharing == ThreadSharing::kNever ? 0 : config.disk_paths.size() / 2;
   SW_ASSIGN_OR_RETURN(
@@ -40,6 +41,7 @@ DiskPool::DiskPool(const ServerConfig& config, std::unique_ptr<LoopThread> missi
       missing_disk_thread_(std::move(missing_disk_thread)) {}
 
 DiskPool::~DiskPool() {
+  paths_->StopChecks();
   for (const auto& worker : workers_) worker->Stop();
   missing_disk_thread_->Call([this] { missing_disk_connections_ = {}; });
 }

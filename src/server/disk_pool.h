@@ -48,7 +48,7 @@ class DiskPool {
 
   const ServerConfig& config_;
   DiskGroup group_;
-  std::optional<DiskPathMonitor> paths_;
+  std::shared_ptr<DiskPathMonitor> paths_;
   DiskClusterGate cluster_gate_;
   std::unique_ptr<SharedThreadPool> shared_threads_;
   std::vector<std::unique_ptr<DiskWorker>> workers_;

@@ -1,5 +1,6 @@
 """A disk counts as a copy only while a restart of its server would find it again."""
 
+import ctypes
 import os
 import shutil
 import subprocess
@@ -65,6 +66,26 @@ def test_disk_file_below_a_mount_does_not_count(start_cluster, tmp_path):
     finally:
         subprocess.run(["umount", tmp_path], check=True)
     check_disk_counts(cluster)
+
+
+def test_hung_path_is_reported_and_does_not_block_a_stop(start_cluster, exit_stack, tmp_path):
+    """Every lookup in a FUSE mount without a daemon blocks."""
+    cluster, uri = start_small_cluster(start_cluster, servers=2)
+    move_disk_file(cluster, "server0", tmp_path)
+    check_disk_counts(cluster)
+    if not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("FUSE is not available")
+    with open("/dev/fuse", "r+b", buffering=0) as device:
+        options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
+        if ctypes.CDLL(None).mount(b"hung", bytes(tmp_path), b"fuse", 0, options.encode()) != 0:
+            pytest.skip("mounting with FUSE is not permitted")
+        exit_stack.callback(subprocess.run, ["umount", "--no-canonicalize", "--lazy", tmp_path], check=True)
+        check_disk_does_not_count(cluster)
+        with connect_nbd(uri) as client:
+            client.pwrite(b"n" * 512, 0)
+        assert cluster.get_replica_states("vol0")["server0"] == "in_sync"
+        result = cluster.run("cluster", "stop", "server0", check=False)
+        check_promise(result.returncode == 0, result.stderr)
 
 
 def test_block_device_counts_through_any_of_its_nodes(start_cluster, exit_stack, tmp_path):
