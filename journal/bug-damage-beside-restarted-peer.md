@@ -22,7 +22,12 @@ The same happened beside a write to a degraded volume if the source's intent was
 [have versions](bug-reverted-checksum-page.md), so the checksums of an outdated page are unknown, and prove nothing. A known checksum is what every ordinary read trusts: had the source's own sector matched it, the guest would have got that data.
 An outdated sector matches by chance once in 2^31. A sector that the running host knows to be superseded is not compared at all.
 
+**That was wrong for older disks,** as an independent model tester showed. A page that format 2 or 3 wrote has no version. With that page reverted, the source's intact sector read as damaged, the stale peer
+matched the outdated checksum, and its old data replaced an acknowledged write. Trusting only pages with a version does not help, since the next pass stamps the outdated checksums too. The fault needs a missed write of the older format, though.
+So a server now lists checksums only once it has seen the replica's intent empty, or has cleared it (`has_versioned_intent`), and the zeroes of a new replica prove nothing. Still unprotected are a disk without room for the version table, and a target
+that was already stale at that clear, as a third replica. Both need a reverted page without a version, and such a page also hides the reversion of its data.
+
 **Mechanism.** The estimate was a new request and a new operation of the store. Neither was needed: the reader puts the checksum into the poison that replaces the sector, and the `Damaged` reply lists it.
 
-**Test.** `DamageBesideRestartedPeerTest.SectorNearAWriteIsRepaired`, `DamageTest.SectorInACoarseIntentIsKeptIfItHasTheSourcesChecksum`, and `test_damaged_sector_near_a_write_is_repaired_after_a_power_loss`.
+**Test.** `DamageBesideRestartedPeerTest.SectorNearAWriteIsRepaired`, `DamageTest.SectorInACoarseIntentIsKeptIfItHasTheSourcesChecksum`, `test_outdated_checksum_does_not_prove_a_stale_sector`, and `test_damaged_sector_near_a_write_is_repaired_after_a_power_loss`.
 No test lists 4 million ranges; the source's restart stands in for that. `DamageTest.SectorThatMayBeCurrentIsNeitherServedNorOverwritten` used a current sector, which is now repaired, so its target now misses a write to the sector.

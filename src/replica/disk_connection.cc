@@ -20,7 +20,9 @@ void DiskConnection::SendResult(const FrameHeader& request, absl::StatusOr<Buffe
   if (const std::vector<ByteRange> ranges = GetDamagedRanges(payload.status()); !ranges.empty()) {
     pb::RangeList damage = EncodeRanges(ranges);
     damage.set_may_be_temporary(MayDamageBeTemporary(payload.status()));
-    for (const uint32_t checksum : GetLostChecksums(payload.status())) damage.add_lost_checksums(checksum);
+    if (stream_ && stream_->replica().metadata().has_versioned_intent()) {
+      for (const uint32_t checksum : GetLostChecksums(payload.status())) damage.add_lost_checksums(checksum);
+    }
     return SendReply(request, FrameStatus::kDamaged, {}, SerializeMessage(damage));
   }
   const bool is_full = absl::IsResourceExhausted(payload.status());

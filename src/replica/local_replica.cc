@@ -61,6 +61,7 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, IntentLis
     metadata_.set_written_mount_id(metadata_.opened_mount_id());
   if (!is_new && store.GetUnprotectedBytes(id) > 0) last_writes_.emplace();
   is_block_intent_complete_ = is_new || store.GetIntentRanges(id).empty();
+  if (is_block_intent_complete_) metadata_.set_has_versioned_intent(true);
   if (!is_block_intent_complete_) {
     const ReplayedWrites replayed = store.GetReplayedWrites(id).value_or(ReplayedWrites());
     for (const ReplayedWrites::Write& write : replayed.writes) AddIntent(write.range, /*sequence=*/0);
@@ -359,6 +360,7 @@ void LocalReplica::ClearBlockIntent(uint64_t sequence) {
     intent->ClearRegions(sequence, [](ByteRange) { return false; });
   if (last_writes_) std::erase_if(*last_writes_, [&](const auto& write) { return write.second <= sequence; });
   is_block_intent_complete_ = true;
+  metadata_.set_has_versioned_intent(true);
 }
 
 void LocalReplica::ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback) {

@@ -220,12 +220,12 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   RangeSet sent_ranges(FindDamagedSectors(*copy, SectorState::kCurrent));  // These need no write.
   for (const ByteRange sector : unknown_sectors) {
     const Buffer target_data = copy->target_content->data.Slice(sector.offset - range.offset, kSectorSize);
-    if (!copy->target_content->damaged_ranges.Overlaps(sector) &&
-        copy->content.MatchesLostSector(sector.offset, target_data.span())) {
+    if (is_new_replica && ElideZeroes(target_data).empty()) {
+      unreadable_ranges.Add(sector);
+    } else if (!copy->target_content->damaged_ranges.Overlaps(sector) &&
+               copy->content.MatchesLostSector(sector.offset, target_data.span())) {
       CountRareBranch("mirror.sector_verified_by_checksum");
       sent_ranges.Add(sector);
-    } else if (is_new_replica && ElideZeroes(target_data).empty()) {
-      unreadable_ranges.Add(sector);
     } else {
       CountRareBranch("mirror.unverifiable_sector_kept");
       blocked_blocks_.Add(sector);

@@ -14,9 +14,9 @@ namespace sidewinder {
 //
 //   kCurrent:     It stays, and repairs the sources after the rejoin.
 //   kSuperseded:  It becomes unreadable.
-//   kUnknown:     As kCurrent if it has the checksum that a source has stored. As kSuperseded if the target
-//                 was never in sync and has no data there. Otherwise it may be the only intact copy, or
-//                 outdated, so it stays untouched and dirty, which prevents the rejoin.
+//   kUnknown:     As kSuperseded if the target was never in sync and has no data there, and else as kCurrent
+//                 if it has the checksum that a source has stored. Otherwise it may be the only intact copy,
+//                 or outdated, so it stays untouched and dirty, which prevents the rejoin.
 class BlockCopier {
  public:
   BlockCopier(MirrorContext& context, WritePath& write_path, Replica& target)

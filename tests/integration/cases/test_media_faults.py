@@ -11,7 +11,7 @@ import pytest
 
 from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
                           wait_for_promise, wait_for_request)
-from harness import connect_nbd, wait_until
+from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from harness.loop_file_system import can_mount_loop_devices
 
 SECTOR_SIZE = 512
@@ -479,3 +479,33 @@ def test_long_check_of_a_new_device_is_reported_and_delays_nothing(start_cluster
     with connect_nbd(cluster.create_attached_volumes(1, "8M")["vol0"]) as client:
         client.pwrite(b"a" * BLOCK_SIZE, 0)
     cluster.run("cluster", "stop", "server0")
+
+
+@pytest.mark.parametrize("release", [None, "da9f91e"])
+def test_outdated_checksum_does_not_prove_a_stale_sector(start_cluster, exit_stack, release):
+    """The last copy's checksum page reverts to before a write that its peer has missed."""
+    options = {"executable": get_released_executable(release)} if release else {}
+    volume = MirroredVolume(start_cluster, exit_stack, **options)
+    cluster, old_data, new_data = volume.cluster, os.urandom(MIB), os.urandom(BLOCK_SIZE)
+    volume.write_data(old_data)
+    volume.write_checksum_pages()
+    page_offset = volume.get_checksum_table_offset()
+    disk_file = exit_stack.enter_context(open(volume.get_disk_report()["path"], "r+b"))
+    old_page = os.pread(disk_file.fileno(), BLOCK_SIZE, page_offset)
+    cluster.run("cluster", "kill", "server1")
+    volume.write_data(new_data)
+    volume.write_checksum_pages()
+    cluster.run("cluster", "stop", "host0", "server0", "controller0")
+    assert any(old_page) and os.pread(disk_file.fileno(), BLOCK_SIZE, page_offset) != old_page
+    os.pwrite(disk_file.fileno(), old_page, page_offset)
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    cluster.run("cluster", "up")
+
+    def has_passed_the_sector():
+        replica = {entry["server"]: entry for entry in cluster.get_volume("vol0")["replicas"]}["server1"]
+        return replica["state"] != "stale" and replica["resync_remaining_bytes"] < MIB
+
+    wait_until(has_passed_the_sector, "the resync has compared the sector", 120)
+    time.sleep(2)  # For a wrong rejoin.
+    with suppress(nbd.Error), connect_nbd(volume.uri, timeout=30) as client:
+        check_promise(client.pread(BLOCK_SIZE, 0) == new_data, "the read returned the stale sector")
