@@ -72,7 +72,19 @@ each such sector would leave every volume that took 32,768 scattered writes degr
 
 **Test.** `test_inherited_intent_keeps_the_intact_copy_beside_a_write`, `test_scattered_writes_keep_the_intact_copy_beside_a_write` and `test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica`.
 
-## A single copy (open)
+## A late read was not compared
+
+**Found by** an independent model tester, with the first read after a host's start.
+
+**Symptom.** Beside a healthy peer, the read returned the flipped bit. In an ambiguous sector it also overwrote the intact copy. All six runs in which the read had waited for an attach or for a freeze of both disks did one or both.
+
+**Cause.** The comparison's deadline counted from the read's arrival, and a stall from the oldest request. After a wait of over 1.7 s both had passed at the first reply, so the peer counted as silent.
+
+**Fix.** If the first reply took 1 s or more, the others get at least 350 ms from then on, but no time beyond 1.9 s. Once the 2 s have passed anyway, a healthy replica gets up to 1 s.
+
+**Test.** `test_read_that_waited_for_the_attach_keeps_the_intact_copy`.
+
+## A single copy (a limit)
 
 Take two histories. In one, the guest wrote X and a bit flipped to give Y. In the other, the guest wrote Y. Format 1 stored nothing that depends on the data once its journal was reused, so the disk holds the same bytes in both,
 and only the peer differs. While the peer is down or frozen, a read must return Y within 2 s in the second history, so it does in the first. Waiting for the peer would stop every such guest during each server's
@@ -87,4 +99,17 @@ restart in the rolling upgrade itself, and for good if the peer's disk has died.
 The promises allow the outcome: they cover crashes, stalls and stale copies, and require an answer within 2 s from a healthy in-sync copy. A disk that silently returns other bytes is detected only through checksums, which this data never had.
 The exposure ends with the volume's first scrub, which starts by itself after the upgrade.
 
-**Test.** `test_last_copy_does_not_return_damage`, expected to fail.
+**An independent model tester** found no other evidence on the disk: the checksums of format 1's journal cover only its last writes. It also tried to keep the peer's version where a single copy replaces it, in an inexact intent.
+There, the guest wrote Y while the peer was out, or X became Y. The nodes hold the same bytes, and the first history requires the copy before the peer may rejoin.
+
+| Idea | Why not |
+| --- | --- |
+| Keep the stale replica for a salvage, and rebuild elsewhere | It needs a third server and a full copy. A damaged sector is then one of over 32,768 differences that look alike. |
+| Rejoin, and leave the differences as a mismatch | Every missed write would read as `EIO`, and as old data once the source is down. |
+| Answer the read without a write-back | An unacknowledged write could read as new and then as old. Ejecting the silent replica instead leads to the same resync. |
+| Store a checksum with each write to an unprotected extent, and copy only sectors that have one | Not built. It would tell written sectors from damaged ones after scattered writes, but not in an inherited intent, or on a disk without room for checksums. |
+
+So the copy remains, and is reported: both the write-back and such a resync emit `unverified_data_copied`. A reported mismatch has the same limit. While only one replica is in sync it returns that one's version,
+so an unacknowledged write in it can read as new and later as old.
+
+**Test.** `test_single_copy_serves_and_its_damage_is_exposed_when_the_peer_returns` and `test_resync_of_a_widened_intent_copies_the_missed_writes_and_is_reported`.

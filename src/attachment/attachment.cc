@@ -296,7 +296,7 @@ void Attachment::HandleMirrorEvent(const MirrorEvent& event) {
   using Kind = MirrorEvent::Kind;
   const bool is_failure = event.kind == Kind::kEjected || event.kind == Kind::kRolledBack ||
                           event.kind == Kind::kFenced || event.kind == Kind::kUnreadable ||
-                          event.kind == Kind::kUnverified;
+                          event.kind == Kind::kUnverified || event.kind == Kind::kUnverifiedCopy;
   spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::info, "volume={} event={} server={} {}",
               GetName(), GetEventKindName(event.kind), event.server, event.detail);
   if (event.kind == Kind::kServing)

@@ -108,6 +108,8 @@ const char* GetEventKindName(MirrorEvent::Kind kind) {
       return "replica_rolled_back";
     case MirrorEvent::Kind::kUnverified:
       return "replica_unverified";
+    case MirrorEvent::Kind::kUnverifiedCopy:
+      return "unverified_data_copied";
     case MirrorEvent::Kind::kRepaired:
       return "damage_repaired";
     case MirrorEvent::Kind::kUnreadable:

@@ -69,7 +69,8 @@ struct MirrorEvent {
     kUnverified,  // The only in-sync replica serves, but no node knows whether it has the last writes.
     kFenced,      // Another owner exists; the mirror has stopped and erased its state.
     kRepaired,
-    kUnreadable,  // Sectors are damaged on every in-sync replica.
+    kUnreadable,      // Sectors are damaged on every in-sync replica.
+    kUnverifiedCopy,  // Ambiguous sectors are overwritten; see VolumeDivergence.
   };
 
   Kind kind{};

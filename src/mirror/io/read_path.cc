@@ -200,10 +200,17 @@ MonotonicTime ReadPath::GetReadStallTime(const Replica& replica) const {
 }
 
 MonotonicTime ReadPath::GetComparisonDeadline(const ComparedRead& read) const {
+  if (read.comparison->IsComplete()) return read.reply_time;
   MonotonicTime stall_time;
   for (const Replica* replica : context_.replicas.Select(read.comparison->outstanding_mask()))
     stall_time = std::max(stall_time, GetReadStallTime(*replica));
-  return std::min(stall_time, read.arrival_time + context_.config.request_deadline);
+  const Duration latency = read.reply_time - read.arrival_time;
+  if (latency < kHealthyLatency)
+    return std::min(stall_time, read.arrival_time + context_.config.request_deadline);
+  // An attach or an outage has delayed every replica, so the others get time from the first reply on.
+  return std::min(
+      std::max(stall_time, read.reply_time + kMinSecondTimeout),
+      latency < kMaxGuestWait ? read.arrival_time + kMaxPlannedWait : read.reply_time + kHealthyLatency);
 }
 
 void ReadPath::FinishComparison(uint64_t read_id) {
@@ -485,8 +492,8 @@ void ReadPath::Restart(uint64_t read_id, Duration delay) {
 void ReadPath::Complete(uint64_t read_id, absl::StatusOr<BufferList> result) {
   const std::unique_ptr<PendingRead> read = reads_.Extract(read_id);
   if (!result.ok() || !read->comparison) return read->callback(std::move(result));
-  compared_reads_[read_id] = {read->comparison, read->arrival_time, *std::move(result),
-                              std::move(read->callback)};
+  compared_reads_[read_id] = {read->comparison, read->arrival_time, context_.clock.GetTime(),
+                              *std::move(result), std::move(read->callback)};
   if (context_.clock.CheckDeadline(GetComparisonDeadline(compared_reads_[read_id])))
     FinishComparison(read_id);
 }

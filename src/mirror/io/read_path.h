@@ -78,6 +78,7 @@ class ReadPath {
   struct ComparedRead {
     std::shared_ptr<ReadComparison> comparison;
     MonotonicTime arrival_time;
+    MonotonicTime reply_time;  // Of `data`.
     BufferList data;
     ResultCallback<BufferList> callback;
   };

@@ -5,6 +5,11 @@ namespace {
 
 constexpr Duration kWriteCheckInterval = 10ms;
 
+bool IsAmbiguousSource(const Replica& replica) {
+  return replica.IsInSync() && replica.open_state.MayLackChecksums() &&
+         replica.open_state.reply().has_last_write_ranges();
+}
+
 }  // namespace
 
 bool Resync::CanStart(const MirrorContext& context, const Replica& replica) {
@@ -20,6 +25,11 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
       target_(target),
       copier_(context, write_path, target),
       progress_recorder_(context, write_path, target) {
+  const bool uses_intent =
+      !target_.difference.is_known() || !target_.difference.unverified_blocks().IsEmpty();
+  if (uses_intent && target_.open_state.reply().was_in_sync() &&
+      context_.replicas.GetMask(IsAmbiguousSource) != 0)
+    context_.divergence.ReportUnverifiedCopy(&target_);
   target_.difference.StartResync(target_.open_state, context_.GetVolumeRange(),
                                  context_.writes.last_sequence());
   target_.RecordMark(target_.open_state.GetOpenMark());

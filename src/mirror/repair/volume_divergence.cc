@@ -47,7 +47,14 @@ bool VolumeDivergence::AllowWriteBack(ByteRange range) {
   if (!HasAmbiguousSectorIn(range)) return false;
   for (const ByteRange run : ambiguous_sectors_.GetRuns(range)) unreconciled_sectors_.Add(run);
   ambiguous_sectors_.Remove(range);
+  if (!std::exchange(has_reported_write_back_, true)) ReportUnverifiedCopy(/*target=*/nullptr);
   return true;
+}
+
+void VolumeDivergence::ReportUnverifiedCopy(const Replica* target) {
+  context_.EmitEvent(MirrorEvent::Kind::kUnverifiedCopy, target,
+                     "one replica's data without checksums replaces its peer's near writes that a host crash "
+                     "left inexactly recorded; damage there would spread undetected");
 }
 
 void VolumeDivergence::RecordDifference(ByteRange range) {

@@ -41,6 +41,8 @@ class VolumeDivergence {
   void AddIntent(const SectorSet& sectors, const SectorSet& ambiguous_sectors);
   // Lets a write-back replace the ambiguous sectors of `range`. Returns false if that changes nothing.
   bool AllowWriteBack(ByteRange range);
+  // Emits the event for an overwrite of ambiguous sectors, by the resync of `target` or by a write-back.
+  void ReportUnverifiedCopy(const Replica* target);
   // A comparison found each block of `range` to differ. Disputes those that have only ambiguous sectors.
   void RecordDifference(ByteRange range);
   void EndDispute(ByteRange range) { disputed_blocks_.Remove(range); }
@@ -73,6 +75,7 @@ class VolumeDivergence {
   BlockSet unverifiable_blocks_;  // Meaningful only for unreconciled blocks.
   RangeSet unsettled_ranges_;
   uint64_t change_count_ = 0;
+  bool has_reported_write_back_ = false;
 };
 
 }  // namespace sidewinder

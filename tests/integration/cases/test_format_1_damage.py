@@ -1,5 +1,6 @@
 """A flipped bit in data of disk format 1, which has no checksums. Only the peer can expose it."""
 
+import json
 import os
 import time
 from contextlib import suppress
@@ -7,8 +8,8 @@ from contextlib import suppress
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, add_run_directory, check_promise, get_released_executable, known_bug,
-                          upgrade_cluster, wait_for_promise)
+from case_helpers import (KIB, MIB, add_run_directory, check_promise, get_released_executable,
+                          upgrade_cluster, wait_for_promise, wait_for_request)
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from test_resync_damage import flip_sectors, start_written_volume
 
@@ -39,6 +40,10 @@ def check_intact_copy_remains(cluster, uri):
                       "the reconciliation chose a version")
         cluster.run("volume", "scrub", "vol0", "--keep", "server1")
         assert client.pread(len(DATA), 0) == DATA
+
+
+def wait_for_copy_event(cluster):
+    wait_for_promise(lambda: "unverified_data_copied" in cluster.run("events").stdout, "the event", 20)
 
 
 def test_slow_peer_exposes_damage(volume):
@@ -104,6 +109,13 @@ def volume_with_inherited_intent(start_cluster):
     for name in ("server0", "server1"):
         add_run_directory(cluster, name)
     cluster.run("cluster", "start", "controller0", "server0", "server1")
+
+    def is_confirmed(server):  # An attach would eject a replica whose server is confirmed a second later.
+        result = cluster.run("server", "show", server, "--json", check=False)
+        report = json.loads(result.stdout)["disks"][0]["report"] if result.returncode == 0 else None
+        return report and report["extent_size_bytes"] > 0 and not report["unconfirmed_volume_ids"]
+
+    wait_until(lambda: is_confirmed("server0") and is_confirmed("server1"), "both servers are confirmed")
     return cluster, uri
 
 
@@ -111,6 +123,22 @@ def test_inherited_intent_keeps_the_intact_copy_beside_a_write(volume_with_inher
     cluster, uri = volume_with_inherited_intent
     cluster.run("cluster", "start", "host0")
     wait_for_promise(lambda: cluster.get_volume("vol0")["mismatched"]["total_bytes"], "a report", 20)
+    check_intact_copy_remains(cluster, uri)
+
+
+def test_read_that_waited_for_the_attach_keeps_the_intact_copy(volume_with_inherited_intent):
+    cluster, uri = volume_with_inherited_intent
+    cluster.run("fault", "slow", "server1", "--median", "50ms", "--p99", "50ms")  # The damage arrives first.
+    cluster.run("cluster", "pause", "server0", "server1")
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        buffer = nbd.Buffer(512)
+        cookie = client.aio_pread(buffer, 512)
+        assert not wait_for_request(client, cookie, 2.5)
+        cluster.run("cluster", "resume", "server0", "server1")
+        with suppress(nbd.Error):
+            assert wait_for_request(client, cookie, 30)
+            check_promise(buffer.to_bytearray() == DATA[512:1024], "a read returned corrupt data")
     check_intact_copy_remains(cluster, uri)
 
 
@@ -125,6 +153,7 @@ def test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica(volume_with_
     cluster.run("cluster", "start", "host0")
     with connect_nbd(uri, timeout=30) as client:
         assert read_sector() == DATA[512:1024]
+        wait_for_copy_event(cluster)
         cluster.run("fault", "clear", "server0")
         cluster.wait_until_healthy()
         cluster.run("cluster", "kill", "server1")
@@ -155,6 +184,22 @@ def test_scattered_writes_keep_the_intact_copy_beside_a_write(volume, server_fau
     check_intact_copy_remains(cluster, uri)
 
 
+def test_resync_of_a_widened_intent_copies_the_missed_writes_and_is_reported(volume):
+    cluster, uri = volume
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    cluster.run("cluster", "kill", "server1")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(b"n" * 512, 128 * KIB)
+        widen_intent(client)
+        cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", "start", "server1", "host0")
+    wait_for_copy_event(cluster)
+    wait_until(lambda: cluster.get_replica_states("vol0")["server1"] == "in_sync", "the rejoin", 60)
+    cluster.run("cluster", "kill", "server0")
+    with connect_nbd(uri, timeout=30) as client:
+        check_promise(client.pread(512, 128 * KIB) == b"n" * 512, "the resync skipped a missed write")
+
+
 def test_unacknowledged_write_in_a_widened_intent_is_reconciled(volume):
     cluster, uri = volume
     cluster.run("volume", "resize", "vol0", "--size", "2G")
@@ -172,9 +217,12 @@ def test_unacknowledged_write_in_a_widened_intent_is_reconciled(volume):
             check_promise(False, "the unacknowledged write counts as a mismatch")
 
 
-@known_bug("a single copy without checksums cannot be verified")
-def test_last_copy_does_not_return_damage(volume):
+def test_single_copy_serves_and_its_damage_is_exposed_when_the_peer_returns(volume):
     cluster, uri = volume
     cluster.run("cluster", "kill", "server1")
     with connect_nbd(uri, timeout=30) as client:
-        check_damage_is_not_returned(client, read_count=1)
+        check_promise(client.pread(512, 0) == DATA[:512], "an intact sector has changed")
+        client.pread(512, 512)  # Nothing can verify it.
+    cluster.run("cluster", "start", "server1")
+    wait_until(lambda: cluster.run("server", "ok-to-stop", "server0", check=False).returncode == 0)
+    check_intact_copy_remains(cluster, uri)

@@ -14,9 +14,9 @@ namespace {
 
 constexpr Duration kPollInterval = 10ms;
 // By MirrorEvent::Kind.
-constexpr std::array kEventBranchNames = {"world.serving",  "world.ejected",     "world.retired",
-                                          "world.rejoined", "world.rolled_back", "world.unverified",
-                                          "world.fenced",   "world.repaired",    "world.unreadable"};
+constexpr std::array kEventBranchNames = {
+    "world.serving",    "world.ejected", "world.retired",  "world.rejoined",   "world.rolled_back",
+    "world.unverified", "world.fenced",  "world.repaired", "world.unreadable", "world.unverified_copy"};
 
 template <typename Node>
 Node& FindNode(std::deque<Node>& nodes, const std::string& name) {
