@@ -1,4 +1,4 @@
-# An isolated host acknowledges writes after its server was declared lost (open)
+# An isolated host acknowledges writes after its server was declared lost (a limit)
 
 **Found by** the developers, as a documented limit; an independent model tester of leads reproduced it.
 
@@ -35,7 +35,17 @@ replace the documented recovery from a lost rack by a full copy of each volume.
 The promises allow the outcome: the writes were saved while degraded, so they survive only as long as that server does, and the operator has declared that it does not. They are not destroyed, though. If the server returns,
 its replica is kept for `volume salvage --from-lost-replica`.
 
-**Test.** `test_isolated_host_acknowledges_no_write_after_its_server_was_declared_lost`, expected to fail, in `tests/integration/cases/test_lost_evidence.py`.
+**An independent model tester** checked the table, and tried to make the isolated side act differently in its two histories.
+
+| Idea | Why not |
+| --- | --- |
+| A lease that lapses only while some third node answers, and none renews it | In the complete partition no third node answers, so it never lapses. |
+| Stop only if controllers vanish *together with* the peer, which suggests a partition | The loss of a rack with the peer and etcd's majority looks the same, and is a first history. |
+| Acknowledge, and merge the writes when the partition heals | Two guests have changed one file system. No order of their blocks is consistent. |
+
+None works, so this is now a limit in the guarantees. The claim that the writes can be salvaged had no test, and holds.
+
+**Test.** `test_isolated_host_is_given_up_only_explicitly_and_its_writes_can_be_salvaged` in `tests/integration/cases/test_lost_evidence.py`.
 
 **With the etcd witness.** One of 9,000 simulator seeds with `roll_back_disk,restore_etcd,cut_all_power,roll_back_etcd` forced lost such writes, within the documented exception for a restore. After the declaration, the host started on an old state file and completed a prepared
 ejection whose survivor was the lost replica. etcd stored it, and the volume then waited, which kept the writes. A restore to an empty etcd, a power loss of every node and that disk's loss of its last record then erased every trace, and the other replica served.

@@ -28,4 +28,7 @@
 A running host needs no new mark: the disk has only writes that its mark covers, or that it still holds and sends again. The controller's mark applies to all replicas of a disk, so it never advances on a read-only mount (`is_mark_volatile`).
 The exception flags one volume, and only if journal records that were readable when it served are gone.
 
+An independent model tester tried to remove the exception by taking the mark only when a read overlaps a replayed write. That gains seconds, since the rebuild of a read-only last copy starts at once and reads everything.
+The mount cannot tell a cached record from a durable one, so the choice stays between this mark and a read that a power loss undoes.
+
 **Test.** `test_power_loss_after_a_read_only_mount_spares_the_last_copy` in tests/integration/cases/test_read_only_mount.py, and `OpenStateTest`.

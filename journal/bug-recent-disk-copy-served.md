@@ -9,7 +9,7 @@
 **Fix.** The server also stores each replica's mark in its `run_directory` before it acknowledges a write, and flags the replica at a mount that lacks it. That also exposes a
 silently lost last write. Each write costs a few more memory stores. An attach after the loss of the host now waits for `server declare-lost` in that case even beside an intact peer.
 
-**Still open** if the server machine reboots too and no peer exists. In one history the machines lose power just after the copy. In the other, one more write is acknowledged first.
+**A limit remains** if the server machine reboots too and no peer exists. In one history the machines lose power just after the copy. In the other, one more write is acknowledged first.
 Every disk and etcd hold the same bytes in both, and so they do if the disk silently lost that write. An attach that waits in the second history also waits after every power loss of a degraded volume, although
 its replica is healthy, and for evidence that never comes. The stale peer has none, since it missed the write in both.
 
@@ -36,4 +36,15 @@ rollback, and the fleet's disks are devices. It would also stop the complete cop
 
 So the attach serves. **It now also emits `replica_unverified`** in exactly this situation, which tells an operator who did restore a disk which volumes to check. A restart of only the server's daemon emits nothing, since its own mark decides.
 
-**Test.** `test_disk_copy_newer_than_the_last_heartbeat_is_not_served` and `test_attach_reports_a_last_replica_without_marks` in `tests/integration/cases/test_lost_evidence.py`.
+**An independent model tester** checked the histories, and looked for durable state outside the copied bytes.
+
+| Idea | Why not |
+| --- | --- |
+| Store the mark on any third disk or node that answers within 100 ms | It adds an operation to each degraded write. When none answers, the write must still be acknowledged, and the histories return. |
+| Before the first degraded write, record that such writes *may* follow | True in both histories. |
+| The device's own counter of written bytes, or a file's change time | A restore raises it, but so do writes in flight at a power loss, and a rescue copy. A snapshot's rollback does not, and a lost write counts like a stored one. |
+| A monotonic counter in a TPM | Too slow for each write, and any coarser step leaves both histories. |
+
+None ends the kind, so this is now a limit in the guarantees.
+
+**Test.** `test_disk_copy_newer_than_the_last_heartbeat_is_not_served`, `test_disk_copy_newer_than_the_last_heartbeat_is_reported_after_a_reboot` and `test_attach_reports_a_last_replica_without_marks` in `tests/integration/cases/test_lost_evidence.py`.

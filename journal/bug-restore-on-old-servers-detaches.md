@@ -1,4 +1,4 @@
-# A restore of etcd on servers of 4ed11a3 detaches the volumes of a rebooted host (open)
+# A restore of etcd on servers of 4ed11a3 detaches the volumes of a rebooted host (obsolete)
 
 **Found by** an independent model tester of the operator's tools.
 
@@ -8,4 +8,4 @@
 
 **Fix.** None exists. A detach after the snapshot, followed by the reboot, leaves every node in the same state, so keeping the owner would undo that detach instead.
 
-**Test.** `test_rebooted_host_keeps_its_volume_on_servers_without_grants` in tests/integration/cases/test_status_gaps.py, expected to fail.
+Since 3.0, a rolling upgrade starts from 2.0.1, whose servers store grants. The test was removed.

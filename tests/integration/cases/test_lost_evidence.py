@@ -7,7 +7,7 @@ import time
 import nbd
 import pytest
 
-from case_helpers import KIB, check_promise, get_released_executable, known_bug, wait_for_request
+from case_helpers import KIB, check_promise, get_released_executable, wait_for_promise, wait_for_request
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 
 OLD_DATA, NEW_DATA = b"o" * 4 * KIB, b"n" * 4 * KIB
@@ -24,6 +24,14 @@ def start_volume(start_cluster, **options):
 def write_block(uri, data):
     with connect_nbd(uri) as client:
         client.pwrite(data, 0)
+
+
+def can_read(client):
+    try:
+        client.pread(4 * KIB, 0)
+    except nbd.Error:
+        return False
+    return True
 
 
 def copy_sparse(source, destination):
@@ -50,9 +58,8 @@ def test_copy_of_a_state_file_of_the_first_release_is_no_witness(start_cluster):
         cluster.run("cluster", "start", "server0")
 
 
-@pytest.mark.parametrize("server_fault", [
-    "kill", pytest.param("power-loss", marks=known_bug("no surviving node knows of the later writes"))])
-def test_disk_copy_newer_than_the_last_heartbeat_is_not_served(start_cluster, server_fault):
+def restore_recent_disk_copy(start_cluster, server_fault):
+    """The last replica returns as a copy that is newer than its last heartbeat, and the host is lost."""
     cluster, uri = start_volume(start_cluster, enable_power_loss=True)
     cluster.run("cluster", "kill", "server1")
     write_block(uri, OLD_DATA)
@@ -69,6 +76,20 @@ def test_disk_copy_newer_than_the_last_heartbeat_is_not_served(start_cluster, se
     cluster.run("cluster", server_fault, "server0")
     copy_path.replace(disk_path)
     cluster.run("cluster", "up")
+    return cluster, uri
+
+
+def list_event_servers(cluster, kind):
+    return [event["server"] for event in cluster.run_json("events") if event["kind"] == kind]
+
+
+def test_disk_copy_newer_than_the_last_heartbeat_is_reported_after_a_reboot(start_cluster):
+    cluster, _ = restore_recent_disk_copy(start_cluster, "power-loss")
+    wait_for_promise(lambda: list_event_servers(cluster, "replica_unverified") == ["server0"], "the event")
+
+
+def test_disk_copy_newer_than_the_last_heartbeat_is_not_served(start_cluster):
+    cluster, uri = restore_recent_disk_copy(start_cluster, "kill")
     with connect_nbd(uri, timeout=30) as client:
         check_promise(not wait_for_request(client, client.aio_pread(nbd.Buffer(4 * KIB), 0), 10),
                       "the old copy answered a read")
@@ -77,29 +98,42 @@ def test_disk_copy_newer_than_the_last_heartbeat_is_not_served(start_cluster, se
 
 @pytest.mark.parametrize("server_fault, expected_servers", [("kill", []), ("power-loss", ["server0"])])
 def test_attach_reports_a_last_replica_without_marks(start_cluster, server_fault, expected_servers):
-    def list_event_servers(kind):
-        return [event["server"] for event in cluster.run_json("events") if event["kind"] == kind]
-
     cluster, uri = start_volume(start_cluster, enable_power_loss=True)
     cluster.run("cluster", "kill", "server1")
     write_block(uri, NEW_DATA)
-    wait_until(lambda: list_event_servers("replica_ejected"), "etcd has the ejection")
+    wait_until(lambda: list_event_servers(cluster, "replica_ejected"), "etcd has the ejection")
     cluster.run("cluster", "power-loss", "host0")
     cluster.run("cluster", server_fault, "server0")
     cluster.run("cluster", "up")
     with connect_nbd(uri, timeout=30) as client:
         assert client.pread(4 * KIB, 0) == NEW_DATA
-    wait_until(lambda: list_event_servers("replica_rejoined"), "the host's later events are stored")
-    check_promise(list_event_servers("replica_unverified") == expected_servers, "the events differ")
+    wait_until(lambda: list_event_servers(cluster, "replica_rejoined"), "the host's later events are stored")
+    check_promise(list_event_servers(cluster, "replica_unverified") == expected_servers, "the events differ")
 
 
-@known_bug("a host and a server that are cut off together cannot learn of the takeover")
-def test_isolated_host_acknowledges_no_write_after_its_server_was_declared_lost(start_cluster):
+def test_isolated_host_is_given_up_only_explicitly_and_its_writes_can_be_salvaged(start_cluster):
+    def read_block(uri):
+        with connect_nbd(uri, timeout=30) as client:
+            return client.pread(4 * KIB, 0)
+
+    def run_when_accepted(*arguments):
+        wait_for_promise(lambda: cluster.run(*arguments, check=False).returncode == 0, " ".join(arguments))
+
+    isolated_data = b"i" * 4 * KIB
     cluster, uri = start_volume(start_cluster, servers=3, hosts=2, enable_partitions=True)
-    with connect_nbd(uri) as client:
+    with connect_nbd(uri, timeout=30) as old_client:
         cluster.run("cluster", "partition", "host0,server0", "controller0,host1,server1,server2")
-        arguments = ("server", "declare-lost", "server0", "--allow-data-loss")
-        wait_until(lambda: cluster.run(*arguments, check=False).returncode == 0, "server0 is declared lost")
-        write_block(cluster.attach_volume("vol0", "host1", takeover=True), NEW_DATA)
-        check_promise(not wait_for_request(client, client.aio_pwrite(OLD_DATA, 0), 6),
-                      "host0 acknowledged a write after the takeover")
+        declaration = ("server", "declare-lost", "server0")
+        wait_for_promise(lambda: "--allow-data-loss" in cluster.run(*declaration, check=False).stderr,
+                         "the declaration is refused without the flag")
+        run_when_accepted(*declaration, "--allow-data-loss")
+        new_uri = cluster.attach_volume("vol0", "host1", takeover=True)
+        write_block(new_uri, NEW_DATA)
+        old_client.pwrite(isolated_data, 0)
+        cluster.run("cluster", "heal")
+        wait_for_promise(lambda: not can_read(old_client), "host0 has stopped serving")
+    check_promise(read_block(new_uri) == NEW_DATA, "the isolated write has reached the new owner")
+    run_when_accepted("volume", "salvage", "vol0", "--new-name", "copy", "--from-lost-replica",
+                      "--allow-data-loss")
+    check_promise(read_block(cluster.attach_volume("copy", "host1")) == isolated_data,
+                  "the salvaged copy lacks the isolated write")
