@@ -39,6 +39,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Checksums of data and bad blocks](checksums.md)
 - [Writing overwrites once](write-once.md)
 - [Admitting writes while a checkpoint is slow](store-admission.md)
+- [Split blocks, block markers and the pace of checksum passes](split-blocks.md)
 - [Granularity of the write intent](intent-granularity.md)
 - [Metering background traffic](background-limit.md)
 - [Resync admission and the resync storm](resync-admission.md)
