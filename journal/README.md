@@ -51,6 +51,10 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Pacing resyncs, guests and long requests](resync-pacing.md)
 - [How much work a server keeps at a device](device-window.md)
 - [Telling overload from a stall](overload.md)
+- [Why a nearly full disk collapses](overload-collapse.md)
+- [The saturation grid before the redesign](saturation-baseline.md)
+- [Where the time goes in the mass freeze](time-breakdown.md)
+- [A design for overload control with half the code](overload-redesign.md)
 - [Repairing damaged data](damage-repair.md)
 - [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)
