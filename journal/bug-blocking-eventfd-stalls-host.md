@@ -8,4 +8,6 @@
 
 **Fix.** It reads with RWF_NOWAIT, and signals through an empty AIO request, which never blocks. Without an AIO context (`fs.aio-max-nr`), it logs an error and writes as before.
 
+Since 3.0 it signals through an empty io_uring operation, since the AIO context [delayed the daemon's exit](vhost-user-proxy.md#measurements).
+
 **Test.** `tests/integration/cases/test_client_isolation.py`: `test_blocking_eventfd_delays_no_other_volume`.

@@ -24,7 +24,7 @@ Release 2.0.1 had a rule for each symptom, a `socket-keeper` process that answer
 The daemon admits a client as before, and then starts the proxy with a socket pair. So a refused client costs no process. The proxy forwards control messages, and stores the latest settings
 and descriptors (`FrontendSettings`). Requests never pass through it. It passes QEMU's own socket to each later daemon, which identifies and admits QEMU as if it had reconnected.
 
-- **It maps nothing.** It needs two ring indexes and a few bytes of the log, and uses `pread` and `pwrite`. A truncated file raises no `SIGBUS`, and guest memory costs it no page tables.
+- **It keeps nothing mapped.** It needs two ring indexes and a few bytes of the log, and uses `pread` and `pwrite`, so guest memory costs it no page tables.
 - **It answers only after the daemon's socket has closed.** Until then the daemon may touch the rings. A stalled daemon therefore stalls QEMU's control messages, as before.
 - **A stop without a daemon reports the used index,** and unfinished requests run at the next start. The proxy marks the rings dirty when a daemon goes, since it can die between a store and its mark.
 - **A connection that began as a reconnect is not trusted** until the guest adds a request or QEMU stops the device. That holds for every VM after the upgrade.
@@ -57,10 +57,7 @@ The virtio specification allows only the values 0 and 1 there. Drivers test only
 Three new tests failed without the mark (`test_save_is_restored_on_another_host_only_if_its_log_was_read`, `test_lost_log_is_detected_without_contact_between_the_hosts`).
 A VM that was stopped at its reconnect gets no mark, since QEMU would save it without a stop (`test_guest_that_was_paused_at_its_reconnect_can_be_saved`).
 
-**What no host can tell apart,** by the code. The mark comes late if the guest is resumed during its migration, or first shows after a reconnect that it runs. Take two histories, in which both processes die before QEMU has sent the marked page,
-and the migration ends without them. In one, the daemon has completed a read meanwhile; in the other, it has not. The destination receives the same bytes in both. Only the source's state file differs, so
-a destination that has contact with that host blocks, and so does a restore on that attachment. Any other host runs the VM. The same holds if both processes die between the removal of the last mark and the reply to that stop,
-and the guest has dirtied that page.
+That was the first version; [the review](#an-independent-review) changed when the mark is set, and removed two of the costs.
 
 A destination whose own daemon and proxy die while it is blocked also runs, because QEMU ignores a failed start. It never gets its disk, and blocks again at the reconnect.
 
@@ -83,3 +80,43 @@ A stress run gave Linux guests with two queues four verified writers, under QEMU
 killed or stopped 381 times at random. No request failed or returned wrong data, and no VM hung.
 
 A proxy has one thread, 13 descriptors for one queue, 2.2 MiB of private memory and 128 KiB of page tables. While it has a daemon it never wakes between control messages. Without one it retries every 10 ms for 2 s, and then every 100 ms.
+
+## An independent review
+
+An independent model tester found the following. Each named test failed before its fix.
+
+| Find | Fix | Test |
+| --- | --- | --- |
+| A read that a reconnect replayed during a save set no mark. After a second outage, another host ran the VM without it. | The mark precedes the first logged completion, whatever is known of the guest. | `test_lost_log_is_detected_if_the_used_ring_was_sent_before_its_mark` |
+| An idle disk's intact VM was refused, after libvirt would have destroyed its source. | The same; no completion, no mark. The proxy no longer sets one. | `test_idle_disk_needs_no_dirty_log` |
+| hugetlbfs refuses `pwrite`, so the proxy could not clear the mark of a guest with huge pages, and its intact VM would be refused. | It maps that one page. The machine had no huge pages, so the test forbids the call by a file size limit. | `test_proxy_clears_the_mark_in_memory_that_does_not_support_write_calls` |
+| A driver that compares the flags with 0 hung during every migration. | The daemon polls; see below. | `test_driver_that_notifies_only_for_zero_flags_works_during_a_migration` |
+| A VM that was paused before its reconnect blocked on the destination, also at the upgrade. 2.0.1 migrated it. | The daemon watches the refilled log again. Once QEMU has read it, and its main loop shows that no reset did, it clears the mark and closes the log. | `test_guest_that_was_paused_before_its_reconnect_completes_its_migration` |
+| A reset still released a destination without its pages, in 3 of 12 runs under load. | See below. Then 0 of 12. | `test_paused_destination_without_a_page_does_not_run_after_a_reset` |
+| If no proxy could start, as at a process limit, the guest got no disk. | The daemon serves the connection itself. | `test_daemon_serves_a_new_guest_after_its_executable_is_replaced` |
+| A proxy that was killed during a drain hung the disk of QEMU 7.2. | The daemon has not replied yet, so it replies to QEMU. | `test_daemon_answers_the_stop_that_a_killed_proxy_has_forwarded` |
+
+**The cause of "sometimes got its disk."** `ResetProbe` tests whether any process still has the inflight file open. The daemon's own mapping counted, and another thread unmaps it, sometimes after QEMU's reply.
+The daemon now replaces the mapping before it asks.
+
+**The flags.** The specification requires a notification for the value 0 and advises against one for 1, so a driver may compare the whole field. The sources of virtio-win and Linux test the lowest bit, and SeaBIOS always notifies.
+But a code search found several small drivers that compare with 0. With an event index, the decision does not involve the flags. No conforming field was as good:
+
+- `avail_event` is free without an event index, but SeaBIOS allocates its used ring without that field.
+- An element that is not published yet moves with each completion, and a full queue with indirect descriptors has none.
+- The lowest bit already marks a partial completion.
+
+So the value stays, and the daemon polls a marked queue without an event index every millisecond.
+
+**A wrong guess, by author and tester alike.** Both expected a late mark to be lost with the log. The tester built a second check: the destination compared its used index with the base index in QEMU's device state.
+Its test passed without it, on QEMU 7.2 and 10.0. QEMU unmaps the used ring as written whenever it stops a queue, even at a disconnect, and so sends that page again. The check was deleted, and the mark could be set later instead.
+
+**What remains undecidable.** Clearing the last mark and replying to the stop are two steps. If both processes die between them, QEMU sends the cleared mark and discards the log. If neither dies, it sends the same ring, and reads the log.
+The destination cannot tell a stale buffer from a fresh one. The source's state file does not reach a host without contact, and waiting for it would block every restore after a host's loss.
+In the other order, QEMU may send the page before the mark is cleared, and it awaits no later reply that could hold it back. That would refuse intact VMs without any fault.
+
+**Two costs stay, without a proxy.** Until it starts its queues, a VM that was reset during its migration looks like one whose source was reset afterwards, and QEMU runs it before the daemon sees them. A block costs a VM that was rebooting anyway.
+And an idle guest on a detached standby looks like a stopped source, whose requests must not run.
+
+**What held:** two disks with one proxy killed, an upgrade of the source during a migration, a replaced executable, a revoked VM beside its successor, descriptor limits, and twelve connections without a leaked descriptor or zombie.
+An upgrade of the destination's host during a migration leaves that QEMU blocked by the old keeper, before the VM runs.

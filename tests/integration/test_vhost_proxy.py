@@ -1,11 +1,14 @@
 """The process that keeps a vhost-user connection open while its host daemon is down."""
 
 import os
+import resource
+import shutil
 import signal
 import socket
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -119,6 +122,40 @@ def test_daemon_takes_over_the_connection_of_a_killed_proxy(cluster, exit_stack,
     restart_node(cluster, "host0")
     assert guest.read_data() == NEW_DATA
     assert len(list_proxy_ids(cluster)) == 1
+
+
+def test_daemon_answers_the_stop_that_a_killed_proxy_has_forwarded(cluster, exit_stack, attachment):
+    guest = start_qemu(exit_stack, attachment)
+    guest.write_data(0, OLD_DATA)
+    cluster.run("cluster", "pause", "server0", "server1")
+    guest.submit_request(1, guest.WRITE, 0, data=NEW_DATA)
+    wait_until(lambda: int(guest.run_qtest("readl", guest._USED_RING + 16), 16), "the write is recorded")
+    with ThreadPoolExecutor() as pool:
+        stop = pool.submit(guest.run_qmp, "stop")
+        time.sleep(2)
+        assert not stop.done()
+        kill_proxies(cluster)
+        cluster.run("cluster", "resume", "server0", "server1")
+        stop.result(timeout=30)
+    guest.run_qmp("cont")
+    guest.wait_for_request(1)
+    assert guest.read_data(timeout=10) == NEW_DATA
+
+
+@pytest.mark.parametrize("can_start_proxy", [True, False])
+def test_daemon_serves_a_new_guest_after_its_executable_is_replaced(cluster, exit_stack, attachment,
+                                                                    can_start_proxy):
+    executable = Path(shutil.copy(SIDEWINDER_EXECUTABLE, cluster.directory))
+    replace_host(cluster, "host0", executable)
+    if not can_start_proxy:  # This stands in for the process limit, which does not apply to root.
+        executable.chmod(0o600)
+    executable.unlink()
+    executable.touch()
+    guest = start_qemu(exit_stack, attachment)
+    guest.write_data(0, NEW_DATA)
+    assert len(list_proxy_ids(cluster)) == int(can_start_proxy)
+    restart_node(cluster, "host0")
+    assert guest.read_data(slot=1) == NEW_DATA
 
 
 @pytest.mark.parametrize("suite", SUITES)
@@ -271,6 +308,106 @@ def test_lost_log_is_detected_without_contact_between_the_hosts(start_cluster, e
     source.kill()
     cluster.run("cluster", "start", "host0")
     check_guest_is_refused(cluster, destination, owner)
+
+
+def lose_save_log(cluster, guest):
+    """Completes the save of `guest` without its daemon and proxy, and returns an attachment on host1."""
+    stop_host_and_proxies(cluster, action="kill")
+    complete_transfer(guest)
+    guest.kill()
+    cluster.run("cluster", "start", "host0")
+    cluster.run("volume", "detach", "vol0")
+    return attach_volume(cluster, "host1")
+
+
+@pytest.mark.parametrize("suite", SUITES[:2])  # QEMU 11.1 fails a save without a connection.
+@pytest.mark.parametrize("start", ["resume", "replay"])
+def test_lost_log_is_detected_if_the_used_ring_was_sent_before_its_mark(cluster, exit_stack, attachment,
+                                                                        suite, start):
+    guest = start_qemu(exit_stack, attachment, suite=suite)
+    guest.write_data(0, NEW_DATA)
+    guest.write_data(MIB, OLD_DATA, slot=1)
+    if start == "resume":
+        guest.run_qmp("stop")
+    else:
+        stop_host_and_proxies(cluster)
+    guest.submit_request(1, guest.READ, 0, len(NEW_DATA))
+    path = cluster.directory / "saved"
+    start_slow_transfer(guest, lambda: guest.run_qmp("migrate", uri=f"exec:cat >{path}"))
+    guest.run_qmp("cont") if start == "resume" else cluster.run("cluster", "start", "host0")
+    guest.wait_for_request(1)
+    attachment = lose_save_log(cluster, guest)
+    guest = start_qemu(exit_stack, attachment, "-incoming", f"exec:cat {path}", suite=suite)
+    check_guest_is_refused(cluster, guest, attachment)
+
+
+def test_proxy_clears_the_mark_in_memory_that_does_not_support_write_calls(cluster, exit_stack, attachment):
+    guest = start_qemu(exit_stack, attachment)
+    guest.write_data(0, NEW_DATA)
+    path = cluster.directory / "saved"
+    start_slow_transfer(guest, lambda: guest.run_qmp("migrate", uri=f"exec:cat >{path}"))
+    guest.read_data(slot=1)
+    # This stands in for hugetlbfs, which needs reserved pages. The rings are beyond the limit.
+    resource.prlimit(*list_proxy_ids(cluster), resource.RLIMIT_FSIZE, (MIB, MIB))
+    cluster.run("cluster", "kill", "host0")
+    complete_transfer(guest)
+    guest.kill()
+    cluster.run("cluster", "start", "host0")
+    guest = start_qemu(exit_stack, attachment, "-incoming", f"exec:cat {path}")
+    assert guest.wait_for_resume(timeout=20)
+    assert guest.read_data(timeout=10) == guest.read_buffer(1) == NEW_DATA
+
+
+def test_idle_disk_needs_no_dirty_log(cluster, exit_stack, attachment):
+    guest = start_qemu(exit_stack, attachment)
+    guest.write_data(0, NEW_DATA)
+    path = cluster.directory / "saved"
+    start_slow_transfer(guest, lambda: guest.run_qmp("migrate", uri=f"exec:cat >{path}"))
+    guest = start_qemu(exit_stack, lose_save_log(cluster, guest), "-incoming", f"exec:cat {path}")
+    assert guest.wait_for_resume(timeout=20)
+    assert guest.read_data(slot=1, timeout=10) == NEW_DATA
+
+
+def test_driver_that_notifies_only_for_zero_flags_works_during_a_migration(exit_stack, attachment,
+                                                                           monkeypatch):
+    guest = start_qemu(exit_stack, attachment)
+    start_slow_transfer(guest, lambda: guest.run_qmp("migrate", uri="exec:cat >/dev/null"))
+    run_qtest = guest.run_qtest
+
+    def run_without_suppressed_notification(command, *arguments):
+        is_notification = (command, arguments[0]) == ("writew", guest._BAR + 0x3000)
+        if not is_notification or int(run_qtest("readw", guest._USED_RING), 16) == 0:
+            return run_qtest(command, *arguments)
+
+    monkeypatch.setattr(guest, "run_qtest", run_without_suppressed_notification)
+    for data in (OLD_DATA, NEW_DATA):
+        guest.write_data(0, data, timeout=10)
+        assert guest.read_data(slot=1, timeout=10) == data
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+@pytest.mark.parametrize("suite", SUITES[:2])
+def test_guest_that_was_paused_before_its_reconnect_completes_its_migration(cluster, exit_stack, suite,
+                                                                            is_upgrade):
+    if is_upgrade:
+        replace_host(cluster, "host0", get_released_executable("bb4060c"))
+    owner, standby = attach_with_standby(cluster)
+    source = start_qemu(exit_stack, owner, suite=suite)
+    destination = start_qemu(exit_stack, standby, "-incoming", "defer", suite=suite)
+    source.write_data(0, NEW_DATA)
+    start_slow_migration(cluster, source, destination)
+    assert source.read_data(slot=1) == NEW_DATA
+    cluster.run("cluster", "stop", "host0") if is_upgrade else stop_host_and_proxies(cluster)
+    source.run_qmp("stop")
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: list_proxy_ids(cluster), "QEMU reconnects")
+    # Sending all memory again takes 2 s, in which the daemon finds that QEMU has read the log.
+    source.run_qmp("migrate-set-parameters", **{"max-bandwidth": 16 * MIB})
+    source.wait_for_migration(destination)
+    source.kill()
+    assert destination.wait_for_resume(timeout=10, command="cont"), "the destination blocks"
+    assert destination.read_buffer(1) == NEW_DATA
+    assert destination.read_data(timeout=10) == NEW_DATA
 
 
 def test_guest_that_was_paused_at_its_reconnect_can_be_saved(cluster, exit_stack, attachment):

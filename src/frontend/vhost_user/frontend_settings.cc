@@ -1,6 +1,8 @@
 #include "frontend/vhost_user/frontend_settings.h"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -226,24 +228,31 @@ void FrontendSettings::MarkRingsDirty() const {
   }
 }
 
-void FrontendSettings::UpdateOpenLogMarks(const Message& message) const {
-  if (message.type == MessageType::kSetFeatures) {
-    const bool enables_log = (message.PeekValue<uint64_t>().value_or(0) & kLogAllFeature) != 0;
-    if (enables_log == IsLogging() || (enables_log && !IsRunStateKnown())) return;
-    for (const auto& [index, queue] : queues_) StoreOpenLogMark(queue, enables_log);
+void FrontendSettings::ClearOpenLogMarks(const Message& message) const {
+  if (message.type == MessageType::kSetFeatures && IsLogging() &&
+      (message.PeekValue<uint64_t>().value_or(0) & kLogAllFeature) == 0) {
+    for (const auto& [index, queue] : queues_) ClearOpenLogMark(queue);
   } else if (message.type == MessageType::kGetQueueBase && log_ && !is_log_inherited_) {
     const auto entry = queues_.find(message.PeekValue<QueueValue>().value_or(QueueValue{}).queue_index);
-    if (entry != queues_.end()) StoreOpenLogMark(entry->second, false);
+    if (entry != queues_.end()) ClearOpenLogMark(entry->second);
   }
 }
 
-void FrontendSettings::StoreOpenLogMark(const Queue& queue, bool is_set) const {
+void FrontendSettings::ClearOpenLogMark(const Queue& queue) const {
   const uint64_t address = queue.addresses.used_ring + UsedRing::kOpenLogMarkOffset;
   const Region* const region = FindRegion(address);
-  const uint8_t value = is_set ? UsedRing::kOpenLogMark : 0;
-  if (queue.kick_event.IsOpen() && region != nullptr &&
-      pwrite(region->file.get(), &value, 1, region->GetFileOffset(address)) == 1)
-    MarkRangeDirty(address, 1);
+  struct stat status {};
+  if (!queue.kick_event.IsOpen() || region == nullptr || fstat(region->file.get(), &status) != 0) return;
+  // hugetlbfs does not support pwrite. Its st_blksize is the page size.
+  const off_t offset = region->GetFileOffset(address);
+  const off_t page_offset = offset % status.st_blksize;
+  if (offset < 0 || offset >= status.st_size) return;
+  void* const page =
+      mmap(nullptr, status.st_blksize, PROT_WRITE, MAP_SHARED, region->file.get(), offset - page_offset);
+  if (page == MAP_FAILED) return;
+  static_cast<volatile uint8_t*>(page)[page_offset] = 0;
+  munmap(page, status.st_blksize);
+  MarkRangeDirty(address, 1);
 }
 
 void FrontendSettings::MarkRangeDirty(uint64_t address, uint64_t length) const {

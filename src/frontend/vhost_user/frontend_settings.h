@@ -10,7 +10,7 @@
 namespace sidewinder::vhost_user {
 
 // The latest value of each setting of one front end, with its descriptors. The messages are untrusted, and
-// their storage is bounded by the device's limits. Maps no memory, so a truncated file raises no signal.
+// their storage is bounded by the device's limits. It keeps no memory mapped.
 class FrontendSettings {
  public:
   // A message whose descriptors belong to the settings.
@@ -38,7 +38,7 @@ class FrontendSettings {
   // Marks the rings of the started queues in the dirty log. A daemon can die between a store and its mark.
   void MarkRingsDirty() const;
   // Does what a daemon would do for the front end's next `message`; see UsedRing::kOpenLogMark.
-  void UpdateOpenLogMarks(const Message& message) const;
+  void ClearOpenLogMarks(const Message& message) const;
 
  private:
   struct Queue {
@@ -73,7 +73,7 @@ class FrontendSettings {
   // In these methods, an address is a virtual address of the front end.
   const Region* FindRegion(uint64_t address) const;
   bool IsRunStateKnown() const;
-  void StoreOpenLogMark(const Queue& queue, bool is_set) const;
+  void ClearOpenLogMark(const Queue& queue) const;
   std::optional<uint16_t> LoadRingIndex(uint64_t ring_address) const;
   void MarkRangeDirty(uint64_t address, uint64_t length) const;
 

@@ -29,11 +29,12 @@ class GuardedMapping {
     std::atomic_signal_fence(std::memory_order_seq_cst);
     return has_faulted_;
   }
+  // Counts as a fault. It releases the file at once, which the destructor leaves to another thread.
+  bool ReplaceWithZeroPages();
 
  private:
   static void HandleBusError(int signal_number, siginfo_t* information, void* context);
   static void LimitResidentSize();
-  bool ReplaceWithZeroPages();
 
   const std::span<uint8_t> bytes_;
   std::atomic<bool> has_faulted_ = false;

@@ -102,6 +102,12 @@ bool GuestMemory::HasFaulted() const {
   return std::ranges::any_of(regions_, [](const auto& region) { return region.second.owner->HasFaulted(); });
 }
 
+bool DirtyLog::IsPageUnread(uint64_t guest_address) const {
+  const uint64_t page = guest_address / kPageSize;
+  return page / 8 >= bitmap_.bytes.size() ||
+         (std::atomic_ref(bitmap_.bytes[page / 8]).load() >> (page % 8) & 1) != 0;
+}
+
 void DirtyLog::AddRange(ByteRange guest_range) const {
   if (!is_enabled_) return;
   observer_();

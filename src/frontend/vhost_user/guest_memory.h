@@ -69,6 +69,8 @@ class DirtyLog {
 
   // Must follow the write. Ignores the pages that the bitmap does not cover.
   void AddRange(ByteRange guest_range) const;
+  // Also true for a page that the bitmap does not cover.
+  bool IsPageUnread(uint64_t guest_address) const;
 
  private:
   SharedMapping bitmap_;

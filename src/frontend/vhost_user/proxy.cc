@@ -90,7 +90,7 @@ absl::Status Proxy::HandleFrontendMessage(Message message) {
   const MessageType type = message.type;
   const bool expects_reply = ExpectsReply(message);
   SW_ASSIGN_OR_RETURN(const Message reply, ObtainReply(message));
-  if (!daemon_socket_.IsOpen()) settings_.UpdateOpenLogMarks(message);
+  if (!daemon_socket_.IsOpen()) settings_.ClearOpenLogMarks(message);
   if (type == MessageType::kGetConfig) config_reply_ = reply.payload;
   if (type == MessageType::kGetQueueBase) message.payload = reply.payload;
   const bool was_started = settings_.HasStartedQueue();

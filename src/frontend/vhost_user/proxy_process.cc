@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <thread>
 
@@ -78,10 +79,16 @@ absl::StatusOr<FileDescriptor> StartProxyProcess(const FileDescriptor& frontend_
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, descriptors.data()) != 0)
     return absl::ErrnoToStatus(errno, "socketpair");
   FileDescriptor socket(descriptors[0]);
-  InheritedFiles files{DuplicateForProxy(frontend_socket), DuplicateForProxy(FileDescriptor(descriptors[1])),
+  FileDescriptor proxy_socket(descriptors[1]);
+  // If no proxy starts, the session reads this and the end of the stream, and takes the connection over.
+  SW_RETURN_IF_ERROR(SendMessage(proxy_socket, MessageType::kProxyIdle, 0, ""));
+  InheritedFiles files{DuplicateForProxy(frontend_socket), DuplicateForProxy(proxy_socket),
                        DuplicateForProxy(lock.Acquire())};
-  SW_RETURN_IF_ERROR(
-      TryStartThread([&] { std::thread(SpawnAndReapProxy, std::move(files), paths).detach(); }));
+  const absl::Status status =
+      std::ranges::all_of(files, &FileDescriptor::IsOpen)
+          ? TryStartThread([&] { std::thread(SpawnAndReapProxy, std::move(files), paths).detach(); })
+          : absl::ResourceExhaustedError("too many open files");
+  if (!status.ok()) spdlog::error("cannot start {}: {}", kProxyProgramName, status.ToString());
   return socket;
 }
 

@@ -21,7 +21,7 @@ struct ProxyLock {
 };
 
 // Starts a Proxy for `frontend_socket` in a process that outlives this one, and holds `lock`. Returns the
-// daemon's end of their connection, which ends at once if the process does not start.
+// daemon's end of their connection, which a Session takes over if the process does not start.
 absl::StatusOr<FileDescriptor> StartProxyProcess(const FileDescriptor& frontend_socket,
                                                  const ProxyPaths& paths, const ProxyLock& lock);
 

@@ -4,12 +4,11 @@
 
 #include <cstring>
 
-#include "frontend/vhost_user/event_descriptor.h"
-
 namespace sidewinder::vhost_user {
 namespace {
 
 constexpr Duration kOwnershipPollInterval = 20ms;
+constexpr Duration kMarkPollInterval = 1ms;
 
 uint8_t ToVirtioStatus(const absl::Status& status) {
   if (status.ok()) return VIRTIO_BLK_S_OK;
@@ -20,7 +19,7 @@ uint8_t ToVirtioStatus(const absl::Status& status) {
 
 RequestQueue::RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker,
                            const GuestContext& guest, std::unique_ptr<Virtqueue> virtqueue,
-                           FileDescriptor kick_event, const FileDescriptor& call_event, std::string name)
+                           FileDescriptor kick_event, const EventDescriptor& call_event, std::string name)
     : loop_(loop),
       device_(device),
       tracker_(tracker),
@@ -29,9 +28,11 @@ RequestQueue::RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, Gues
       kick_event_(std::move(kick_event)),
       call_event_(call_event),
       name_(std::move(name)),
-      kick_watcher_(loop, kick_event_.get(), Readiness::kReadable, [this] { HandleKick(); }),
-      ownership_timer_(loop) {
+      kick_watcher_(loop, kick_event_.file().get(), Readiness::kReadable, [this] { HandleKick(); }),
+      ownership_timer_(loop),
+      mark_poll_timer_(loop) {
   kick_watcher_.SetEnabled(true);
+  PollWhileMarked();
 }
 
 void RequestQueue::SetEnabled(bool is_enabled) {
@@ -47,10 +48,18 @@ void RequestQueue::RetryAfterFailure() {
   ProcessRequests();
 }
 
-void RequestQueue::UpdateOpenLogMark() {
-  // QEMU migrates a stopped VM without a drain, which would have to clear the mark.
-  const bool is_logging = guest_.dirty_log.IsEnabled();
-  if (!is_logging || !may_guest_have_migrated_) virtqueue_->SetOpenLogMark(is_logging);
+void RequestQueue::SetOpenLogMark(bool is_set) {
+  virtqueue_->SetOpenLogMark(is_set);
+  PollWhileMarked();
+}
+
+// Some drivers without an event index send a kick only if all of the used ring's flags are 0.
+void RequestQueue::PollWhileMarked() {
+  if (!virtqueue_->HasOpenLogMark() || virtqueue_->UsesEventIndex()) return;
+  mark_poll_timer_.Start(kMarkPollInterval, [this] {
+    PollWhileMarked();
+    ProcessRequests();
+  });
 }
 
 void RequestQueue::AbandonRequests() {
@@ -67,8 +76,7 @@ void RequestQueue::Drain(absl::AnyInvocable<void(uint16_t)> callback) {
 }
 
 void RequestQueue::HandleKick() {
-  if (!ClearEvent(kick_event_))
-    return Fail(absl::InvalidArgumentError("the kick descriptor is not an eventfd"));
+  if (!kick_event_.Clear()) return Fail(absl::InvalidArgumentError("the kick descriptor is not an eventfd"));
   ProcessRequests();
 }
 
@@ -80,7 +88,6 @@ bool RequestQueue::CanTakeRequest() const {
 void RequestQueue::ProcessRequests() {
   if (may_guest_have_migrated_ && virtqueue_->HasGuestAddedRequest()) {
     may_guest_have_migrated_ = false;
-    UpdateOpenLogMark();
     tracker_.RecordRunningGuest(guest_.id);
   }
   uint64_t batch_size = 0;
@@ -88,7 +95,7 @@ void RequestQueue::ProcessRequests() {
     if (MustHoldRequests())
       return ownership_timer_.Start(kOwnershipPollInterval, [this] { ProcessRequests(); });
     if (batch_size >= EventLoop::kMaxBatchSize) {
-      SignalEvent(kick_event_);
+      kick_event_.Signal();
       return;
     }
     if (batch_size == 0 && !may_guest_have_migrated_) tracker_.RecordRunningGuest(guest_.id);
@@ -127,6 +134,7 @@ void RequestQueue::WriteOutput(GuestBuffer& output, const BufferList& buffers) c
 }
 
 void RequestQueue::CompleteRequest(DescriptorChain& chain, uint64_t output_size, const absl::Status& status) {
+  if (guest_.dirty_log.IsEnabled() && !virtqueue_->HasOpenLogMark()) mark_callback_();
   const uint8_t status_byte = ToVirtioStatus(status);
   WriteSegment(chain.writable.TakeLastByte(), &status_byte);
   --in_flight_count_;
@@ -146,7 +154,7 @@ void RequestQueue::ScheduleNotification() {
 
 void RequestQueue::Notify() {
   is_notification_pending_ = false;
-  if (virtqueue_->TakeInterruptRequest()) SignalEvent(call_event_);
+  if (virtqueue_->TakeInterruptRequest()) call_event_.Signal();
   if (!virtqueue_->UsesEventIndex()) ProcessRequests();  // A completion may have suppressed a kick.
   if (!drain_callback_ || in_flight_count_ > 0 || CanTakeRequest()) return;
   virtqueue_->RequeueUnfinishedRequests();

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/guest_tracker.h"
+#include "frontend/vhost_user/event_descriptor.h"
 #include "frontend/vhost_user/virtio_block_device.h"
 #include "frontend/vhost_user/virtqueue.h"
 #include "runtime/descriptor_watcher.h"
@@ -18,7 +19,7 @@ class RequestQueue {
   // `call_event` signals interrupts; it may be closed or replaced at any time. `name` is for log messages.
   RequestQueue(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& tracker,
                const GuestContext& guest, std::unique_ptr<Virtqueue> virtqueue, FileDescriptor kick_event,
-               const FileDescriptor& call_event, std::string name);
+               const EventDescriptor& call_event, std::string name);
 
   // Starts disabled.
   void SetEnabled(bool is_enabled);
@@ -31,8 +32,10 @@ class RequestQueue {
   void RecordReconnect() { may_guest_have_migrated_ = true; }
   bool MayGuestBeStopped() const { return may_guest_have_migrated_; }
   bool HasTakenRequest() const { return has_taken_request_; }
-  // Call it after the start, and when the dirty log is enabled or disabled.
-  void UpdateOpenLogMark();
+  // See UsedRing::kOpenLogMark.
+  void SetOpenLogMark(bool is_set);
+  // `callback` must set the mark. It precedes a completion that is logged while the queue has none.
+  void SetMarkCallback(Task callback) { mark_callback_ = std::move(callback); }
   Virtqueue& virtqueue() { return *virtqueue_; }
 
   // Takes no more requests, and drops the results of those in flight. The next start runs them again.
@@ -43,6 +46,7 @@ class RequestQueue {
 
  private:
   void HandleKick();
+  void PollWhileMarked();
   bool CanTakeRequest() const;
   bool MustHoldRequests() const {
     return may_guest_have_migrated_ && !tracker_.MayReplay(guest_.id, guest_.ring_hash);
@@ -61,17 +65,19 @@ class RequestQueue {
   GuestTracker& tracker_;
   const GuestContext& guest_;
   const std::unique_ptr<Virtqueue> virtqueue_;
-  const FileDescriptor kick_event_;
-  const FileDescriptor& call_event_;
+  const EventDescriptor kick_event_;
+  const EventDescriptor& call_event_;
   const std::string name_;
   DescriptorWatcher kick_watcher_;
   Timer ownership_timer_;
+  Timer mark_poll_timer_;
   size_t in_flight_count_ = 0;
   bool may_guest_have_migrated_ = false;
   bool has_taken_request_ = false;
   bool is_enabled_ = false;
   bool has_failed_ = false;
   bool is_notification_pending_ = false;
+  Task mark_callback_ = [] {};
   absl::AnyInvocable<void(uint16_t)> drain_callback_;
   MonotonicTime last_request_time_;
   CallbackScope scope_;

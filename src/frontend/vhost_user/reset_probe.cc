@@ -16,16 +16,22 @@ ResetProbe::ResetProbe(UringEventLoop& loop, const FileDescriptor& inflight_file
   flock(inflight_file.get(), LOCK_SH | LOCK_NB);
 }
 
-void ResetProbe::CheckForReset(const FileDescriptor& backend_socket,
-                               absl::AnyInvocable<void(bool is_reset)> callback) {
+void ResetProbe::WaitForMainLoop(const FileDescriptor& backend_socket, Task callback) {
   // QEMU ignores this message while the device is stopped. Its main loop replies, so not during the stop.
   if (!SendMessage(backend_socket, MessageType::kBackendConfigChange, kNeedReplyFlag, "").ok()) return;
-  reply_watcher_.emplace(
-      loop_, backend_socket.get(), Readiness::kReadable, [this, callback = std::move(callback)]() mutable {
-        reply_watcher_->SetEnabled(false);
-        callback(flock(reopened_file_.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK);
-      });
+  reply_watcher_.emplace(loop_, backend_socket.get(), Readiness::kReadable,
+                         [this, callback = std::move(callback)]() mutable {
+                           reply_watcher_->SetEnabled(false);
+                           callback();
+                         });
   reply_watcher_->SetEnabled(true);
+}
+
+void ResetProbe::CheckForReset(const FileDescriptor& backend_socket,
+                               absl::AnyInvocable<void(bool is_reset)> callback) {
+  WaitForMainLoop(backend_socket, [this, callback = std::move(callback)]() mutable {
+    callback(flock(reopened_file_.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK);
+  });
 }
 
 }  // namespace sidewinder::vhost_user

@@ -14,9 +14,11 @@ class ResetProbe {
   // `inflight_file` is from the front end's latest start of the device.
   ResetProbe(UringEventLoop& loop, const FileDescriptor& inflight_file);
 
-  // Runs `callback` once the front end has finished its stop. Call it at most once,
-  // after the last reply of the stop, when this process has no descriptor or mapping of `inflight_file` left.
-  // `backend_socket` must outlive the probe.
+  // Runs `callback` once the front end's main loop has finished any reset or stop that it has begun. Replaces
+  // the callback of an earlier call. `backend_socket` must outlive the probe.
+  void WaitForMainLoop(const FileDescriptor& backend_socket, Task callback);
+  // Like WaitForMainLoop. Call it at most once, after the last reply of a stop, when this process has no
+  // descriptor or mapping of `inflight_file` left.
   void CheckForReset(const FileDescriptor& backend_socket, absl::AnyInvocable<void(bool is_reset)> callback);
 
  private:

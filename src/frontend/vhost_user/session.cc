@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
-#include "frontend/vhost_user/event_descriptor.h"
 #include "frontend/vhost_user/proxy_protocol.h"
 #include "frontend/vhost_user/stateless_replies.h"
 
@@ -19,6 +18,7 @@ Session::Session(UringEventLoop& loop, VirtioBlockDevice& device, GuestTracker& 
       name_(std::move(name)),
       close_callback_(std::move(close_callback)),
       start_timer_(loop),
+      log_timer_(loop),
       guest_{.id = guest_id} {
   guest_.dirty_log.SetObserver([this] { HandleLoggedWrite(); });
   WatchSocket();
@@ -75,16 +75,37 @@ void Session::HandleLoggedWrite() {
   if (!std::exchange(is_log_open_, true)) tracker_.RecordLogStart(is_log_refilled_, connection_id_);
 }
 
+void Session::SetOpenLogMarks(bool is_set) {
+  for (auto& [queue_index, queue] : queues_) {
+    if (queue.server) queue.server->SetOpenLogMark(is_set);
+  }
+}
+
 void Session::CloseLog(bool is_drained) {
   // A drained refill also replaces the log of a lost connection.
   if (is_log_open_ || (is_log_refilled_ && is_drained)) tracker_.RecordLogEnd(is_drained);
   is_log_open_ = is_log_refilled_ = has_guest_run_with_log_ = false;
 }
 
+void Session::CloseRefilledLogOnceRead() {
+  constexpr Duration kPollInterval = 20ms;
+  const auto is_log_unused = [this] { return is_log_refilled_ && !is_log_open_ && HasStartedQueue(); };
+  if (!is_log_unused() || !reset_probe_) return;
+  // QEMU clears only the bits of its memory.
+  if (guest_.dirty_log.IsPageUnread(queues_.begin()->second.addresses.used_ring_guest_address))
+    return log_timer_.Start(kPollInterval, [this] { CloseRefilledLogOnceRead(); });
+  // A reset reads the log too, and then stops the queues.
+  reset_probe_->WaitForMainLoop(backend_socket_, [this, is_log_unused] {
+    if (!is_log_unused()) return;
+    SetOpenLogMarks(false);
+    CloseLog(/*is_drained=*/true);
+  });
+}
+
 void Session::CloseLogAfterResetProbe() {
   // QEMU sends the region again at each start.
   inflight_region_ = {};
-  inflight_mapping_ = {};
+  if (const auto mapping = std::exchange(inflight_mapping_, {}).owner) mapping->ReplaceWithZeroPages();
   if (reset_probe_)
     reset_probe_->CheckForReset(backend_socket_,
                                 [this](bool is_reset) { CloseLog(/*is_drained=*/!is_reset); });
@@ -102,7 +123,10 @@ void Session::HandleInput() {
 }
 
 void Session::HandleEndOfInput(const absl::Status& reason) {
-  if (!std::exchange(is_proxy_idle_, false) || HasPeerClosed()) return Close(reason);
+  // The proxy has lost nothing if it was between two messages, or waited for the reply to a stop.
+  const bool can_take_over =
+      &GetMessageSocket() != frontend_socket_ && (is_proxy_idle_ || draining_queue_index_);
+  if (!can_take_over || HasPeerClosed()) return Close(reason);
   spdlog::warn("{} has lost its proxy, so its connection will end with this daemon", name_);
   is_proxy_lost_ = true;
   WatchSocket();
@@ -193,10 +217,8 @@ absl::Status Session::SetFeatures(Message& message) {
   SW_ASSIGN_OR_RETURN(guest_.features, message.TakeValue<uint64_t>());
   const bool is_logging = (guest_.features & kLogAllFeature) != 0;
   guest_.dirty_log.SetEnabled(is_logging);
-  for (auto& [queue_index, queue] : queues_) {
-    if (queue.server) queue.server->UpdateOpenLogMark();
-  }
   if (!is_logging) {
+    SetOpenLogMarks(false);
     CloseLog(/*is_drained=*/false);
     tracker_.RecordDisabledLog(guest_.id);
   }
@@ -264,6 +286,7 @@ absl::Status Session::SetLogBase(Message& message) {
           fmt::format("log size={} exceeds {}", region.size, kMaxFilledLogSize));
     std::ranges::fill(bitmap.bytes, 0xff);
     is_log_refilled_ = true;
+    log_timer_.Start(0ns, [this] { CloseRefilledLogOnceRead(); });
   }
   guest_.dirty_log.SetBitmap(std::move(bitmap));
   return SendReply(message.type, EncodeValue<uint64_t>(0));
@@ -311,10 +334,10 @@ absl::Status Session::HandleQueueEvent(Message& message) {
   if (message.type == MessageType::kSetQueueKick) {
     SW_RETURN_IF_ERROR(StartQueue(queue_index, std::move(event)));
   } else {
-    queue->call_event = std::move(event);
+    queue->call_event = EventDescriptor(std::move(event));
   }
   // An interrupt may have been lost with the previous process or the previous descriptor.
-  if (queue->server) SignalEvent(queue->call_event);
+  if (queue->server) queue->call_event.Signal();
   return absl::OkStatus();
 }
 
@@ -339,7 +362,9 @@ absl::Status Session::StartQueue(uint32_t queue_index, FileDescriptor kick_event
   queue.server.emplace(loop_, device_, tracker_, guest_, std::move(virtqueue), std::move(kick_event),
                        queue.call_event, fmt::format("{} queue_index={}", name_, queue_index));
   is_reconnect ? queue.server->RecordReconnect() : tracker_.RecordRunningGuest(guest_.id);
-  queue.server->UpdateOpenLogMark();
+  // QEMU reads the log only after the last queue's drain, so that one needs the mark too.
+  queue.server->SetMarkCallback([this] { SetOpenLogMarks(true); });
+  if (!guest_.dirty_log.IsEnabled()) queue.server->SetOpenLogMark(false);
   queue.server->SetEnabled(queue.is_enabled || (guest_.features & kProtocolFeaturesFeature) == 0);
   if (queue_index == 0) ReportSizeChange();
   return absl::OkStatus();

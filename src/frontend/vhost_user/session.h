@@ -19,7 +19,7 @@ class Session {
   ~Session();
 
   // Declares that the constructor's `socket` leads to a Proxy. `frontend_socket` must outlive the session,
-  // which uses it directly if the proxy dies between two messages.
+  // which uses it directly if the proxy dies without losing a message.
   void SetProxiedSocket(const FileDescriptor& frontend_socket) { frontend_socket_ = &frontend_socket; }
   // See VhostUserOptions::has_held_write.
   void SetHeldWriteProbe(std::function<bool()> probe) { has_held_write_ = std::move(probe); }
@@ -37,7 +37,7 @@ class Session {
     QueueAddresses addresses{};
     bool is_enabled = false;
     bool was_started = false;
-    FileDescriptor call_event;
+    EventDescriptor call_event;
     std::optional<RequestQueue> server;  // Set while the queue is started.
   };
 
@@ -49,7 +49,10 @@ class Session {
   // True until the guest has shown on this connection that it runs.
   bool MayGuestBeStopped() const;
   void HandleLoggedWrite();
+  void SetOpenLogMarks(bool is_set);
   void CloseLog(bool is_drained);
+  // QEMU completes the migration of a VM that was stopped at its reconnect without a drain.
+  void CloseRefilledLogOnceRead();
   // The stopped source of a completed migration also reads its refilled log, in a reset, but sends no page.
   void CloseLogAfterResetProbe();
   absl::Status HandleMessage(Message& message);
@@ -85,6 +88,7 @@ class Session {
   std::function<bool()> has_held_write_ = [] { return false; };
   std::optional<DescriptorWatcher> watcher_;
   Timer start_timer_;
+  Timer log_timer_;
   MessageReader reader_;
   FileDescriptor backend_socket_;
   GuestContext guest_;

@@ -18,9 +18,10 @@ namespace sidewinder::vhost_user {
 // The process may be killed between any two stores. A guest that changes the ring affects only itself.
 class UsedRing {
  public:
-  // The high byte of the ring's flags, which drivers ignore, holds this from before a migration sends its
-  // first page until the queue's drain. So a VM that arrives with it has missed that drain, and its dirty
-  // log.
+  // The high byte of each ring's flags holds this from a device's first logged completion until the queue's
+  // drain. QEMU sends the used ring again after every stop, also a failed one. So a VM that arrives with the
+  // mark has missed a drain, and its dirty log. The virtio specification defines no such value; see
+  // RequestQueue::PollWhileMarked.
   static constexpr uint8_t kOpenLogMark = 0x80;
   static constexpr size_t kOpenLogMarkOffset = 1;
 

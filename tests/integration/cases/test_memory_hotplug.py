@@ -1,6 +1,6 @@
-"""vhost-user guests whose memory changes."""
+"""vhost-user guests whose memory or disks change."""
 
-from case_helpers import GIB, MIB, check_promise
+from case_helpers import GIB, MIB, check_promise, known_bug
 from harness import wait_until
 from scripted_clients import NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume
 
@@ -43,3 +43,31 @@ def test_replugged_disk_uses_the_memory_that_replaced_a_dimm(start_cluster, exit
     plug_disk(guest).write_data(MIB, NEW_DATA)
     with RawNbdClient(attachment) as client:
         check_promise(client.read_data(MIB) == NEW_DATA, "the write stored the removed DIMM's bytes")
+
+
+@known_bug("no daemon has seen the VM close its connection, so the other host's write revokes the process")
+def test_disk_that_was_unplugged_after_its_detach_can_be_plugged_again(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2)
+    for name in ("vol0", "vol1"):
+        cluster.create_volume(name, "1G")
+    path = attach_volume(cluster, "host0", name="vol1")["vhost_user_socket_path"]
+    guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user",
+                          "-chardev", f"socket,id=disk2,path={path}")
+    plug_disk(guest)
+    cluster.run("volume", "detach", "vol1")
+    guest.run_qmp("device_del", id="second")
+    for command in (("outl", 0xAE10, 0), ("outl", 0xAE08, 1 << 5)):
+        guest.run_qtest(*command)
+    wait_until(lambda: all(not entry["frontend-open"] for entry in guest.run_qmp("query-chardev")
+                           if entry["label"] == "disk2"), "the device is removed")
+    guest.run_qmp("chardev-remove", id="disk2")
+    with RawNbdClient(attach_volume(cluster, "host1", name="vol1")) as client:
+        client.write_data(0, NEW_DATA)
+    cluster.run("volume", "detach", "vol1")
+    attach_volume(cluster, "host0", name="vol1")
+    guest.run_qmp("chardev-add", id="disk2", backend={
+        "type": "socket", "data": {"server": False, "addr": {"type": "unix", "data": {"path": path}}}})
+    try:
+        plug_disk(guest)
+    except AssertionError as error:
+        check_promise(False, f"the host refuses the new device: {error}")

@@ -72,15 +72,21 @@ def test_request_runs_after_an_outage_that_covers_the_detach_of_the_source(clust
     check_promise(has_run != has_source_resumed, f"has_run={has_run} for the destination's write")
 
 
-def test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down(cluster, source, destination):
+@pytest.mark.parametrize("kills_proxy", [
+    False, pytest.param(True, marks=known_bug("after a reconnect, an idle guest looks like a stopped source"))])
+def test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down(cluster, source, destination,
+                                                                            kills_proxy):
     source.migrate_to(destination, cluster.directory)
     source.kill()
     assert destination.read_data() == NEW_DATA
     cluster.run("cluster", "stop", "host0")
-    restart_node(cluster, "host1")
+    stop_host_and_proxies(cluster, "host1") if kills_proxy else cluster.run("cluster", "stop", "host1")
+    cluster.run("cluster", "start", "host1")
     time.sleep(2)  # QEMU has reconnected.
     cluster.run("volume", "detach", "vol0", "--force")
     wait_until(lambda: not list((cluster.directory / "host1").rglob("*.vhost")), "host1 is detached")
+    if kills_proxy:
+        kill_proxies(cluster, "host1")
     destination.submit_request(0, destination.WRITE, 0, data=NEW_DATA)
     attach_volume(cluster, "host1")
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
@@ -129,6 +135,16 @@ def test_migration_ends_while_source_daemon_is_down(cluster, source, destination
     wait_until(lambda: source.run_qmp("query-migrate")["status"] == "completed", "the source completes")
     check_promise(destination.wait_for_resume(timeout=4), "the destination blocks")
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
+
+
+@known_bug("a paused destination sends no message before its resume, when the source may be gone")
+def test_paused_guest_resumes_after_migration_ends_while_source_daemon_is_down(cluster, source, destination):
+    stop_source_daemon_after_logged_read(cluster, source, destination)
+    source.run_qmp("stop")
+    complete_migration_on_source(source)
+    source.wait_for_migration(destination)
+    source.kill()  # As libvirt does, since both sides have reported success.
+    check_promise(destination.wait_for_resume(timeout=3, command="cont"), "the only remaining QEMU blocks")
 
 
 @pytest.mark.parametrize("is_paused", [False, True])
@@ -235,8 +251,11 @@ def test_paused_destination_without_a_page_does_not_run_after_a_reset(cluster, e
     check_promise(not destination.wait_for_resume(timeout=10, command="cont"), "it runs without the page")
 
 
-def test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk(cluster, source, destination):
-    stop_source_daemon_after_logged_read(cluster, source, destination)
+@pytest.mark.parametrize("kills_proxy", [
+    False, pytest.param(True, marks=known_bug("the source cannot tell it from a reset after the migration"))])
+def test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk(cluster, source, destination,
+                                                                              kills_proxy):
+    stop_source_daemon_after_logged_read(cluster, source, destination, kills_proxy=kills_proxy)
     cluster.run("cluster", "start", "host0")
     wait_until(lambda: "disconnected" not in str(source.run_qmp("query-chardev")), "QEMU reconnects")
     source.run_qmp("system_reset")
@@ -245,7 +264,14 @@ def test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk(cl
     time.sleep(1.5)  # The standby has polled.
     source.kill()
     assert destination.read_buffer(1) == NEW_DATA
-    destination.start_driver()
+    with ThreadPoolExecutor() as pool:
+        start = pool.submit(destination.start_driver)
+        log_path = cluster.directory / "host1/host.log"
+        wait_until(lambda: start.done() or "does not start" in log_path.read_text(), "it starts or blocks")
+        if is_blocked := not start.done():
+            destination.kill()  # Ends the call.
+    check_promise(not is_blocked, "the destination blocks")
+    start.result()
     assert destination.read_data() == NEW_DATA
 
 
