@@ -73,7 +73,7 @@ def test_request_runs_after_an_outage_that_covers_the_detach_of_the_source(clust
 
 
 @pytest.mark.parametrize("kills_proxy", [
-    False, pytest.param(True, marks=known_bug("after a reconnect, an idle guest looks like a stopped source"))])
+    False, pytest.param(True, marks=known_bug("a reconnected idle guest looks like a stopped source"))])
 def test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down(cluster, source, destination,
                                                                             kills_proxy):
     source.migrate_to(destination, cluster.directory)
