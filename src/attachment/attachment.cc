@@ -52,6 +52,8 @@ absl::Status Attachment::ApplyAssignment(const pb::Assignment& update) {
     if (update.return_sequence() > assignment().sequence()) AbandonMigration();  // It has missed a detach.
     pb::Assignment merged = update;
     *merged.mutable_layout() = assignment().layout();
+    if (update.mode() == pb::ATTACHMENT_MODE_STANDBY)
+      merged.set_peer_size_bytes(assignment().peer_size_bytes());
     environment_.state_file.StoreAssignment(merged);
     if (mirror_) mirror_->RecheckGeneration();
   } else if (update.sequence() == assignment().sequence() &&
@@ -108,8 +110,7 @@ void Attachment::ApplyLayout(const pb::VolumeLayout& layout) {
 
 // A standby can miss a resize that its guest has seen on the owner.
 void Attachment::UpdateSize() {
-  if (assignment().mode() != pb::ATTACHMENT_MODE_STANDBY) peer_size_ = 0;
-  const uint64_t size = std::max(assignment().layout().size_bytes(), peer_size_);
+  const uint64_t size = std::max(assignment().layout().size_bytes(), assignment().peer_size_bytes());
   if (router_.GetSize() == size) return;
   router_.SetSize(size);
   environment_.handler.HandleResize();
@@ -117,8 +118,14 @@ void Attachment::UpdateSize() {
 }
 
 void Attachment::HandlePeerSize(uint64_t size) {
-  if (size > kMaxVolumeSize || size % kSectorSize != 0) return;
-  peer_size_ = std::max(peer_size_, size);
+  ++peer_state_count_;
+  last_peer_size_ = size;
+  if (assignment().mode() != pb::ATTACHMENT_MODE_STANDBY || size <= router_.GetSize() ||
+      size > kMaxVolumeSize || size % kSectorSize != 0)
+    return;
+  pb::Assignment merged = assignment();
+  merged.set_peer_size_bytes(size);
+  environment_.state_file.StoreAssignment(merged);
   UpdateSize();
 }
 
@@ -374,6 +381,8 @@ pb::AttachmentStatus Attachment::GetStatus() const {
   status.set_state(mirror_phase_ == MirrorPhase::kReporting ? pb::AttachmentStatus::STOPPED
                                                             : pb::AttachmentStatus::STANDBY);
   if (mirror_) EncodeMirrorStatus(mirror_->GetStatus(), status);
+  status.set_peer_state_count(peer_state_count_);
+  status.set_last_peer_size_bytes(last_peer_size_);
   if (last_scrub_) *status.mutable_last_scrub() = *last_scrub_;
   const MonotonicTime current_time = environment_.loop.GetTime();
   status.set_has_just_started(status.state() == pb::AttachmentStatus::OPENING &&

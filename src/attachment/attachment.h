@@ -113,7 +113,8 @@ class Attachment final : private MigrationRouter::Owner {
   MonotonicTime mirror_start_time_;
   bool is_mirror_restarted_ = false;
   MonotonicTime next_discard_log_time_;
-  uint64_t peer_size_ = 0;
+  uint64_t peer_state_count_ = 0;
+  uint64_t last_peer_size_ = 0;
   ServerProbe server_probe_{environment_.loop, environment_.network};
   MirrorPhase mirror_phase_ = MirrorPhase::kAbsent;
   std::unique_ptr<Mirror> mirror_;

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
+#include "controller/operations/host_sizes.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/request_history.h"
 #include "controller/operations/restore_operations.h"
@@ -77,31 +78,13 @@ absl::StatusOr<pb::VolumeRecord> ChangeLayout(const ControllerContext& context, 
   return volume;
 }
 
-// A daemon restarts from its state file without asking a controller, and a guest keeps the size that it gets
-// first. So this fails unless the host of the volume's guest answers, and has at least `min_size_bytes` or no
-// attachment.
-absl::Status CheckOwnerSize(const ControllerContext& context, const pb::VolumeRecord& volume,
-                            uint64_t min_size_bytes) {
-  if (volume.owner_host().empty() || volume.is_repair()) return absl::OkStatus();
-  const VolumeId volume_id = volume.layout().volume_id();
-  SW_ASSIGN_OR_RETURN(const pb::HostStatus status,
-                      context.nodes.GetHostStatus(volume.owner_host(), {volume_id}));
-  for (const pb::AttachmentStatus& attachment : status.attachments()) {
-    const pb::VolumeLayout& layout = attachment.assignment().layout();
-    if (layout.volume_id() != volume_id || layout.size_bytes() >= min_size_bytes) continue;
-    return absl::UnavailableError(
-        fmt::format("host {} still has size_bytes={}", volume.owner_host(), layout.size_bytes()));
-  }
-  return absl::OkStatus();
-}
-
 // Only a label that was written after the commit shows that an old copy of etcd's data lacks the resize.
 absl::StatusOr<admin::Volume> ConfirmResize(const ControllerContext& context,
                                             const pb::VolumeRecord& volume) {
   const absl::Status status =
       LabelReplicas(context, volume).empty()
           ? absl::UnavailableError("none of its servers has stored that it is committed")
-          : CheckOwnerSize(context, volume, volume.layout().size_bytes());
+          : CheckHostSizes(context, volume, volume.layout().size_bytes());
   if (status.ok()) return DescribeUpdatedVolume(context, volume);
   return absl::UnavailableError(fmt::format("volume {} has size_bytes={}, but {}", volume.layout().name(),
                                             volume.layout().size_bytes(), std::string(status.message())));
@@ -214,10 +197,8 @@ absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
   const uint64_t old_size_bytes = grown.layout().size_bytes();
   const uint64_t revision = grown.layout().revision();
   SW_RETURN_IF_ERROR(GrowVolume(grown, request.size_bytes(), GetUnixMilliseconds()));
-  if (const absl::Status status = CheckOwnerSize(context, grown, /*min_size_bytes=*/0); !status.ok()) {
-    return absl::FailedPreconditionError(
-        fmt::format("{}; start it, or detach the volume with --force", std::string(status.message())));
-  }
+  if (const absl::Status status = CheckHostSizes(context, grown, /*min_size_bytes=*/0); !status.ok())
+    return absl::FailedPreconditionError(status.message());
   grown.mutable_layout()->set_revision(revision);  // A label names only a revision that etcd has committed.
   SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
                       context.reserver.ReserveGrowth(grown, request.size_bytes() - old_size_bytes));

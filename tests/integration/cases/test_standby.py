@@ -46,6 +46,23 @@ def test_standby_that_missed_a_resize_serves_the_new_range(partitionable_cluster
     assert destination.read_data(3 * GIB // 2, slot=1) == NEW_DATA
 
 
+@pytest.mark.parametrize("is_down", [False, True])
+def test_restarted_standby_offers_the_confirmed_size_without_its_owner(partitionable_cluster, is_down):
+    cluster = partitionable_cluster
+    _, standby = attach_with_standby(cluster)
+    if is_down:
+        cluster.run("cluster", "kill", "host1")
+    else:
+        cluster.run("cluster", "partition", "host1", "controller0")
+    result = cluster.run("volume", "resize", "vol0", "--size", "2G", check=False)
+    size_bytes = cluster.get_volume("vol0")["size_bytes"]
+    cluster.run("cluster", "kill", "controller0", "host0", *([] if is_down else ["host1"]))
+    cluster.run("cluster", "start", "host1")
+    with RawNbdClient(standby) as client:
+        check_promise(client.size == size_bytes, f"the standby has size={client.size}")
+    assert (result.returncode, "detach it" in result.stderr) == (int(is_down), is_down)
+
+
 def test_detach_of_source_during_handover_keeps_destination_connected(cluster):
     cluster.create_volume("vol0", "1G")
     attach_volume(cluster, "host0")
