@@ -54,9 +54,25 @@ A gRPC channel reconnects unnoticed, so a check at the start is not enough, and 
 A call therefore first reads the cluster key from its member, unless that has answered within 100 ms, which is shorter than any restart of etcd. The read is serializable, so it needs no quorum.
 A controller that is paused between the two can still send one request to a new process. It discards the reply.
 
+## What an independent model tester found
+
+Each was reproduced on real processes.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A new controller with an empty etcd, at an address that another cluster's server still listed, took that cluster's id and registered the server. That is a second control plane again. | Any first heartbeat supplied the id. | A claim without known data is refused for 2.5 s first. A node that has a working controller moves to it and does not return. |
+| In a restore without a snapshot, a retrying foreign node raced the cluster's own for the id. | The same. | No id is taken while refused nodes disagree. |
+| A restore in the middle of the upgrade created a second id, and a host that was down meanwhile was refused for good. | Servers of 2.0.1 caused an id that only hosts stored, and the search waits only for servers. | Only a server that stores the id causes one. That replaces a delay of 10 s after a restore. |
+| A controller did not start with one of two endpoints down, although etcd had a quorum. | Its endpoints were aliases, so no advertised URL matched the silent one. | If the answering endpoint is not advertised either, the number of members decides. |
+
+A majority of the nodes was rejected as the rule for an empty etcd: a reused controller address brings all the nodes of another cluster, which may be the larger one.
+Requiring `declare-restore` was rejected because an empty etcd is promised to be noticed without it. The chosen rule delays that recovery by about 2.5 s.
+
+A wrong guess: a rebooted server now reports before its first mount, so the search might have ended without its volumes. With the mounts held by a frozen file system, the search waited.
+
 ## Left open
 
-A foreign node that is first to reach an empty etcd looks exactly like the cluster's own. So does a foreign disk or node that has only run earlier releases.
+A foreign node that has no other controller, and reaches an empty etcd while all of the cluster's own are silent, looks exactly like one of them. So does a foreign disk or node that has only run earlier releases.
 
 ## Tests
 

@@ -20,7 +20,9 @@ absl::Status NodeAdmission::AuthorizeNode(const grpc::ServerContextBase& call, c
   if (status.ok()) status = CheckNotRevoked({.name = node.name, .role = role});
   if (status.ok()) {
     SW_RETURN_IF_ERROR(ValidateName(role, node.name));
-    return CheckCluster(call, node, std::move(claim));
+    if (const ClusterId caller_id = GetCallerClusterId(call).value_or(0); caller_id != 0)
+      claim.cluster_ids = {caller_id};
+    return CheckClusterClaim(context_, node, claim);
   }
   if (const std::optional<Identity> peer = GetPeerIdentity(call)) {
     constexpr size_t kMaxReasonLength = 256;
@@ -57,18 +59,6 @@ absl::Status NodeAdmission::AuthorizeDaemon(const grpc::ServerContextBase& call,
       GetRoleName(node.role), node.name);
   RecordLimitedEvent(node, {.kind = "duplicate_refused", .detail = reason});
   return absl::AlreadyExistsError(reason);
-}
-
-absl::Status NodeAdmission::CheckCluster(const grpc::ServerContextBase& call, const Identity& node,
-                                         ClusterClaim claim) {
-  if (const ClusterId caller_id = GetCallerClusterId(call).value_or(0); caller_id != 0)
-    claim.cluster_ids = {caller_id};
-  absl::Status status = CheckClusterClaim(context_, claim);
-  if (!absl::IsFailedPrecondition(status)) return status;
-  context_.foreign_nodes.AddNode(fmt::format("{} {} with cluster_id={}", GetRoleName(node.role), node.name,
-                                             FormatClusterId(*claim.cluster_ids.begin())));
-  // Any other code would keep the node from its other controllers, or make it give up a volume.
-  return absl::UnavailableError(status.message());
 }
 
 void NodeAdmission::RecordRefusal(const Identity& node, const std::string& reason) {

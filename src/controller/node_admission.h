@@ -25,7 +25,6 @@ class NodeAdmission {
   void RecordRefusal(const Identity& node, const std::string& reason);
 
  private:
-  absl::Status CheckCluster(const grpc::ServerContextBase& call, const Identity& node, ClusterClaim claim);
   void RecordLimitedEvent(const Identity& node, const EventFields& fields);
 
   const ControllerContext& context_;

@@ -4,16 +4,18 @@ import hashlib
 import re
 import shutil
 import subprocess
+import time
 import tomllib
 
 import pytest
 
 from case_helpers import get_released_executable, upgrade_cluster
 from control_helpers import list_check_codes, list_events, wait_for_control_plane
-from harness import connect_nbd, wait_until
+from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from restore_helpers import (NEW_DATA, OLD_DATA, add_node, check_content, create_written_volume,
-                             replace_etcd_data, restore_etcd, retry_command, save_snapshot,
+                             has_search_ended, replace_etcd_data, restore_etcd, retry_command, save_snapshot,
                              stop_control_plane, wait_for_check, wait_for_recovery, write_volume)
+from scripted_clients import restart_node
 
 SERVERS = ("server0", "server1")
 OPTIONS = dict(servers=2, hosts=1, disks_per_server=1, disk_size="128M")
@@ -134,6 +136,16 @@ def test_controller_starts_while_it_reaches_one_etcd_member(start_written_cluste
     cluster = start_written_cluster(etcd_members=3, enable_partitions=True)
     cluster.run("cluster", "stop", "controller0")
     cluster.run("cluster", "partition", "controller0", "etcd0,etcd1")
+    cluster.run("cluster", "start", "controller0")
+    assert cluster.get_volume("vol0")["refreshed"]
+
+
+def test_controller_starts_with_one_of_two_endpoints_that_etcd_does_not_advertise(start_written_cluster):
+    cluster = start_written_cluster(etcd_members=3, transport="plaintext")
+    endpoints = get_setting(cluster, "controller0", "etcd_endpoints")[:2]
+    cluster.run("cluster", "stop", "controller0", "etcd0")
+    aliases = [re.sub(r"^([0-9.]+)", r"[::ffff:\1]", endpoint) for endpoint in endpoints]
+    set_setting(cluster, "controller0", "etcd_endpoints", aliases)
     cluster.run("cluster", "start", "controller0")
     assert cluster.get_volume("vol0")["refreshed"]
 
@@ -310,3 +322,61 @@ def test_upgrade_creates_an_id_that_outlasts_an_earlier_snapshot(start_cluster, 
     add_node(cluster, "server")
     check_content(cluster, NEW_DATA)
     load.stop().check(max_latency_ms=None)
+
+
+def test_empty_etcd_takes_no_id_while_the_nodes_disagree(start_written_cluster, start_daemon):
+    cluster = start_written_cluster(transport="plaintext")
+    foreign = start_written_cluster(NEW_DATA, transport="plaintext")
+    cluster_id = get_cluster_id(cluster)
+    foreign.run("cluster", "stop", "server0")
+    set_setting(foreign, "server0", "controllers", get_setting(cluster, "server0", "controllers"))
+    process = start_daemon(foreign, "server0")
+    wait_for_check(cluster, "FOREIGN_NODE")
+    restore_etcd(cluster, uses_snapshot=False)
+    time.sleep(5)
+    assert (get_cluster_id(cluster), cluster.list_servers()) == ("", {})
+    assert "FOREIGN_NODE" in list_check_codes(cluster)
+    process.kill()
+    check_content(cluster, OLD_DATA)
+    assert (get_cluster_id(cluster), list(cluster.list_volumes())) == (cluster_id, ["vol0"])
+    assert "FOREIGN_NODE" not in list_check_codes(cluster)
+
+
+def test_new_controller_at_a_reused_address_adopts_no_node(start_cluster, start_written_cluster):
+    cluster = start_cluster(**OPTIONS, transport="plaintext")
+    cluster.run("cluster", "stop", "host0", *SERVERS)
+    stop_control_plane(cluster)
+    replace_etcd_data(cluster, uses_snapshot=False)
+    foreign = start_written_cluster(transport="plaintext")
+    cluster.run("cluster", "start", "controller0")
+    own_addresses = get_setting(foreign, "server0", "controllers")
+    reused_addresses = get_setting(cluster, "server0", "controllers")
+    set_setting(foreign, "server0", "controllers", reused_addresses + own_addresses)
+
+    def has_contacted_new_controller():
+        restart_node(foreign, "server0")  # It starts with a random one of its controllers.
+        return get_cluster_id(cluster) or "FOREIGN_NODE" in list_check_codes(cluster)
+
+    wait_until(has_contacted_new_controller, "the foreign server contacts the new controller")
+    time.sleep(3)
+    assert (get_cluster_id(cluster), cluster.list_servers()) == ("", {})
+
+
+def test_restore_during_the_upgrade_locks_out_no_stopped_host(start_cluster):
+    cluster = start_cluster(**OPTIONS, executable=get_released_executable("bb4060c"))
+    create_written_volume(cluster, OLD_DATA)
+    cluster.create_volume("detached", "16M")
+    save_snapshot(cluster)
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    for node in ("controller0", "host0"):
+        restart_node(cluster, node)
+    time.sleep(4)  # The controller has passed its startup_delay, and the host has sent another heartbeat.
+    cluster.run("cluster", "stop", "host0")
+    restore_etcd(cluster)
+    wait_for_control_plane(lambda: has_search_ended(cluster), "the search ends")
+    restart_node(cluster, "server0")
+    cluster_id = wait_until(lambda: get_cluster_id(cluster), "the cluster has an id")
+    cluster.run("cluster", "start", "host0", check=False)
+    assert "FOREIGN_NODE" not in list_check_codes(cluster)
+    wait_for_log(cluster, "host0", f"this node has cluster_id={cluster_id}")
+    check_content(cluster, OLD_DATA)

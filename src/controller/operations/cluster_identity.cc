@@ -8,9 +8,6 @@
 namespace sidewinder {
 namespace {
 
-// The search after a restore waits only for servers. This leaves the hosts time to present their id too.
-constexpr uint64_t kCreationDelayAfterRestoreSeconds = 10;
-
 // Has no effect if etcd has an id, so that of several controllers the first one wins.
 absl::Status StoreClusterId(const ControllerContext& context, ClusterId cluster_id, const char* event_kind) {
   const auto store = [&](Transaction& transaction) {
@@ -39,15 +36,15 @@ bool HoldsKnownData(const FleetIndex& index, const ClusterClaim& claim) {
          });
 }
 
-// Whether an etcd without an id has lost that of `claim`, as opposed to never having had one.
-bool IsLostClusterId(const ControllerContext& context, const ClusterClaim& claim) {
+// Whether an etcd without an id has lost that of `claim`, as opposed to never having had one. A node without
+// known data may be foreign, so its claim counts only if ForeignNodeLog reports it as undisputed.
+bool IsLostClusterId(const ControllerContext& context, const ClusterClaim& claim, bool is_undisputed) {
   if (claim.cluster_ids.size() != 1 || (claim.host_heartbeat == nullptr && claim.server_heartbeat == nullptr))
     return false;
-  // Until the delay has passed, nodes with known data take precedence.
-  const bool has_delay_passed = context.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok();
   return context.cache.ReadIndex([&](const FleetIndex& index) {
-    return index.topology().servers.empty() || HoldsKnownData(index, claim) ||
-           (index.topology().cluster.restore_id() != 0 && has_delay_passed);
+    const Topology& topology = index.topology();
+    return HoldsKnownData(index, claim) ||
+           (is_undisputed && (topology.servers.empty() || topology.cluster.restore_id() != 0));
   });
 }
 
@@ -58,19 +55,27 @@ ClusterId FindClusterId(const FleetCache& cache) {
   return GetClusterId();
 }
 
-absl::Status CheckClusterClaim(const ControllerContext& context, const ClusterClaim& claim) {
-  if (claim.cluster_ids.empty() || claim.cluster_ids.contains(FindClusterId(context.cache)))
-    return absl::OkStatus();
+absl::Status CheckClusterClaim(const ControllerContext& context, const Identity& node,
+                               const ClusterClaim& claim) {
+  const auto is_accepted = [&] { return claim.cluster_ids.contains(FindClusterId(context.cache)); };
+  if (claim.cluster_ids.empty() || is_accepted()) return absl::OkStatus();
   if (GetClusterId() == 0) {
     SW_RETURN_IF_ERROR(context.cache.CheckReady());
     if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
-    if (FindClusterId(context.cache) == 0 && IsLostClusterId(context, claim))
-      SW_RETURN_IF_ERROR(StoreClusterId(context, *claim.cluster_ids.begin(), "cluster_id_recovered"));
-    if (claim.cluster_ids.contains(GetClusterId())) return absl::OkStatus();
+    if (is_accepted()) return absl::OkStatus();
   }
-  return absl::FailedPreconditionError(
-      DescribeClusterMismatch("the node", *claim.cluster_ids.begin(), "the controller") +
-      (GetClusterId() == 0 ? "; if etcd has lost its data, run `sidewinder controller declare-restore`"
+  const ClusterId cluster_id = *claim.cluster_ids.begin();
+  const bool is_undisputed = context.foreign_nodes.AddRefusal(
+      fmt::format("{} {} with cluster_id={}", GetRoleName(node.role), node.name, FormatClusterId(cluster_id)),
+      claim.cluster_ids.size() == 1 ? cluster_id : 0);
+  if (GetClusterId() == 0 && IsLostClusterId(context, claim, is_undisputed))
+    SW_RETURN_IF_ERROR(StoreClusterId(context, cluster_id, "cluster_id_recovered"));
+  if (is_accepted()) return absl::OkStatus();
+  // Any other code would keep the node from its other controllers, or make it give up a volume.
+  return absl::UnavailableError(
+      DescribeClusterMismatch("the node", cluster_id, "the controller") +
+      (GetClusterId() == 0 ? "; if etcd has lost its data, stop the nodes of other clusters, and run "
+                             "`sidewinder controller declare-restore`"
                            : "; correct `controllers` in the node's configuration"));
 }
 
@@ -78,14 +83,17 @@ absl::Status CreateClusterIdIfDue(const ControllerContext& context, const std::s
   if (context.cache.GetClusterId() != 0) return absl::OkStatus();
   SW_RETURN_IF_ERROR(context.cache.CheckReady());
   if (GetClusterId() != 0) return StoreClusterId(context, GetClusterId(), "cluster_id_recovered");
-  // A pending search or an unconfirmed restart means that etcd may be older than an id that nodes hold.
+  const bool has_refused_node = !context.foreign_nodes.ListNodes().empty();
   const int64_t create_revision = context.cache.ReadIndex([&](const FleetIndex& index) {
     const Topology& topology = index.topology();
     int64_t revision = 0;
+    // Then etcd may be older than an id that nodes hold.
     if (IsSearchPending(topology) || topology.cluster.has_unconfirmed_restart() ||
-        GetUnixMilliseconds() / 1000 <
-            (topology.cluster.restore_id() >> 32) + kCreationDelayAfterRestoreSeconds)
+        (topology.cluster.restore_id() != 0 && has_refused_node))
       return revision;
+    // A restore waits only for servers, so one of them must store the id.
+    const pb::ServerRecord* record = topology.FindServer(server);
+    if (record == nullptr || !record->registration().stores_cluster_id()) return revision;
     for (const SharedVolume& volume : index.ListServerVolumes(server)) {
       if (topology.IsVerified(*volume))
         revision =

@@ -19,8 +19,10 @@ struct ClusterClaim {
 // Returns the id that etcd has or, after a restore, had. 0 if this controller knows none.
 ClusterId FindClusterId(const FleetCache& cache);
 
-// FailedPrecondition if `claim` is of another cluster. If etcd has lost its id, a heartbeat can restore it.
-absl::Status CheckClusterClaim(const ControllerContext& context, const ClusterClaim& claim);
+// Unavailable if the `claim` of `node` is of another cluster. If etcd has lost its id, a heartbeat can
+// restore it.
+absl::Status CheckClusterClaim(const ControllerContext& context, const Identity& node,
+                               const ClusterClaim& claim);
 
 // Gives a cluster without an id a new one, if `server` holds a volume and no node can have an earlier id.
 absl::Status CreateClusterIdIfDue(const ControllerContext& context, const std::string& server);

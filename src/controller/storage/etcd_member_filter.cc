@@ -74,7 +74,10 @@ absl::Status EtcdMemberFilter::QueryMember(size_t index, const FailoverClient::A
   for (const auto& entry : response.kvs()) value = DecodeValue(entry.key(), entry.value()).value_or(value);
   const std::lock_guard lock(mutex_);
   Member& member = members_[index];
-  if (member.etcd_id != response.header().cluster_id()) member.peer_endpoints.clear();
+  if (member.etcd_id != response.header().cluster_id()) {
+    member.peer_endpoints.clear();
+    member.peer_count = 0;
+  }
   member.etcd_id = response.header().cluster_id();
   member.cluster_id = value.cluster().cluster_id();
   member.answer_time = MonotonicTime::clock::now();
@@ -94,6 +97,7 @@ void EtcdMemberFilter::PollMember(const std::stop_token& stop_token, size_t inde
     std::unique_lock lock(mutex_);
     Member& member = members_[index];
     if (!has_answered) member.etcd_id = 0;
+    member.has_poll_failed = !has_answered;
     if (has_answered && selected_etcd_id_ == 0) {
       lock.unlock();
       const auto list =
@@ -101,6 +105,7 @@ void EtcdMemberFilter::PollMember(const std::stop_token& stop_token, size_t inde
               .Call(&etcd::Cluster::Stub::MemberList, etcd::MemberListRequest(), EtcdClient::kDefaultTimeout)
               .value_or(etcd::MemberListResponse());
       lock.lock();
+      member.peer_count = list.members_size();
       for (const auto& peer : list.members()) {
         for (const std::string& url : peer.client_urls())
           member.peer_endpoints.insert(url.substr(url.rfind('/') + 1));
@@ -116,17 +121,23 @@ void EtcdMemberFilter::PollMember(const std::stop_token& stop_token, size_t inde
   }
 }
 
-// A silent endpoint counts for the etcd that advertises it, so a controller can start while it reaches one
-// member.
+// The URLs of an etcd that does not advertise the endpoint of `candidate` show nothing about other endpoints,
+// which may be DNS names or proxies too. Its size still exposes a reinstalled member.
+bool EtcdMemberFilter::MayBePeer(const Member& candidate, const Member& silent_member) const {
+  return candidate.peer_endpoints.contains(silent_member.endpoint) ||
+         (!candidate.peer_endpoints.contains(candidate.endpoint) && silent_member.has_poll_failed &&
+          2 * candidate.peer_count > members_.size());
+}
+
+// At the start, silent endpoints count too, so a controller needs to reach only one member.
 void EtcdMemberFilter::SelectEtcd() {
   for (const Member& candidate : members_) {
     if (candidate.etcd_id == 0 || candidate.etcd_id == selected_etcd_id_ ||
         IsForeignCluster(candidate.cluster_id))
       continue;
     const size_t member_count = std::ranges::count_if(members_, [&](const Member& member) {
-      return member.etcd_id == 0
-                 ? selected_etcd_id_ == 0 && candidate.peer_endpoints.contains(member.endpoint)
-                 : member.etcd_id == candidate.etcd_id;
+      return member.etcd_id == 0 ? selected_etcd_id_ == 0 && MayBePeer(candidate, member)
+                                 : member.etcd_id == candidate.etcd_id;
     });
     if (2 * member_count <= members_.size()) continue;
     selected_etcd_id_ = candidate.etcd_id;

@@ -32,12 +32,15 @@ class EtcdMemberFilter {
     uint64_t etcd_id = 0;  // 0 if the last query has failed.
     ClusterId cluster_id = 0;
     std::set<std::string> peer_endpoints;  // The client addresses that its etcd advertises.
+    size_t peer_count = 0;                 // The members of its etcd.
+    bool has_poll_failed = false;
     MonotonicTime answer_time;
   };
 
   absl::Status QueryMember(size_t index, const FailoverClient::AttemptRunner& run_attempt);
   void PollMember(const std::stop_token& stop_token, size_t index);
   // These require mutex_.
+  bool MayBePeer(const Member& candidate, const Member& silent_member) const;
   void SelectEtcd();
   std::string GetRefusalReason(const Member& member) const;  // Empty if the member may be used.
 
