@@ -30,6 +30,13 @@ uint64_t ChecksumPageCodec::MakeStamp(uint64_t sector_number, StampKind kind, Pa
   return ComputeChecksum(bytes, checksum_seed_ + sector_number) << 32 | version;
 }
 
+bool ChecksumPageCodec::HasBlockMarker(std::span<const SectorChecksum> checksums) const {
+  for (size_t index = 0; index < checksums.size(); index += kSectorsPerBlock) {
+    if (marker_codec_.DecodeMarker(checksums.subspan(index, kSectorsPerBlock))) return true;
+  }
+  return false;
+}
+
 void ChecksumPageCodec::EncodePage(uint64_t page_index, PageVersion version,
                                    const PageInheritance& inheritance, PageChecksums& checksums) const {
   for (size_t sector = 0; sector < inheritance.sectors.size(); ++sector) {
@@ -57,7 +64,7 @@ DecodedPage ChecksumPageCodec::DecodePage(uint64_t page_index, PageVersion min_v
       return version >= min_version && stamp == MakeStamp(sector_number, StampKind::kOwnVersion, version);
     };
     const auto inherited_version = static_cast<PageVersion>(second_stamp);
-    if (min_version > 0 && !is_current(first_stamp) && !is_current(second_stamp)) {
+    if (!is_current(first_stamp) && !is_current(second_stamp) && (min_version > 0 || HasBlockMarker(entries))) {
       page.is_outdated = true;
       std::ranges::fill(entries, kUnknownChecksum);
     } else if (second_stamp != first_stamp &&

@@ -62,15 +62,20 @@ void SplitBlocks::WriteSectors(ByteRange range, const Buffer& blocks,
   cache_.InsertData(range, blocks, split_mask);
 }
 
+// A marker needs no matching data, so without a stored version a reverted page would zero later writes.
+bool SplitBlocks::CanMarkBlocks(ByteRange range) const {
+  return extents_.IsOffsetProtected(range.offset) && area_.HasPageVersion(range.end() - 1);
+}
+
 void SplitBlocks::WriteZeroes(ByteRange range) {
-  if (!extents_.IsOffsetProtected(range.offset)) return WriteZeroData(range);
+  if (!CanMarkBlocks(range)) return WriteZeroData(range);
   const ByteRange whole_blocks = AlignInward(range, kBlockSize);
   if (whole_blocks.length > 0) MarkBlocks(whole_blocks, BlockMarker::kZero);
   ForEachRemainder(range, whole_blocks, [this](ByteRange part) { WriteZeroData(part); });
 }
 
 void SplitBlocks::PadUnit(ByteRange range) {
-  if (!extents_.IsOffsetProtected(range.offset)) return WriteZeroData(range);
+  if (!CanMarkBlocks(range)) return WriteZeroData(range);
   MarkBlocks(AlignOutward(range, kBlockSize), BlockMarker::kInherit);
 }
 

@@ -42,7 +42,7 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   // `range` lies in one block group, `blocks` starts with the blocks that it touches, and `checksums` are
   // those of its sectors.
   void WriteSectors(ByteRange range, const Buffer& blocks, std::span<const SectorChecksum> checksums);
-  // Whole blocks only get a marker, unless the extent is unprotected.
+  // Whole blocks only get a marker, unless the extent is unprotected or its page has no stored version.
   void WriteZeroes(ByteRange range);
   // Hides the old contents of `range`, a part of an invalid unit. The caller must then write the rest of each
   // block that `range` covers only in part.
@@ -62,6 +62,7 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   };
   struct Completion;
 
+  bool CanMarkBlocks(ByteRange range) const;
   void WriteZeroData(ByteRange range);
   void MarkBlocks(ByteRange range, BlockMarker marker);
   ListedBlock GetListEntry(uint64_t offset) const;
