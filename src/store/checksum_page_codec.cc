@@ -64,7 +64,8 @@ DecodedPage ChecksumPageCodec::DecodePage(uint64_t page_index, PageVersion min_v
       return version >= min_version && stamp == MakeStamp(sector_number, StampKind::kOwnVersion, version);
     };
     const auto inherited_version = static_cast<PageVersion>(second_stamp);
-    if (!is_current(first_stamp) && !is_current(second_stamp) && (min_version > 0 || HasBlockMarker(entries))) {
+    if (!is_current(first_stamp) && !is_current(second_stamp) &&
+        (min_version > 0 || HasBlockMarker(entries))) {
       page.is_outdated = true;
       std::ranges::fill(entries, kUnknownChecksum);
     } else if (second_stamp != first_stamp &&

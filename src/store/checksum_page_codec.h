@@ -25,7 +25,8 @@ struct DecodedPage {
 // Converts pages of the checksum table in place. Each sector carries its own version, so a torn page decodes.
 class ChecksumPageCodec {
  public:
-  explicit ChecksumPageCodec(uint64_t checksum_seed) : checksum_seed_(checksum_seed), marker_codec_(checksum_seed) {}
+  explicit ChecksumPageCodec(uint64_t checksum_seed)
+      : checksum_seed_(checksum_seed), marker_codec_(checksum_seed) {}
 
   void EncodePage(uint64_t page_index, PageVersion version, const PageInheritance& inheritance,
                   PageChecksums& checksums) const;

@@ -159,7 +159,9 @@ void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data) const 
           const Poison& poison = state_.device.poison();
           checksum != kUnknownChecksum && !poison.IsUnreadable(sector) ? poison.FillSectors(sector)
                                                                        : poison.FillUnreadableSectors(sector);
-          return poison.StoreLostChecksum(sector, checksum);
+          if (state_.area.HasPageVersion(GetDiskRange(part).end() - 1))
+            poison.StoreLostChecksum(sector, checksum);
+          return;
         }
         CountRareBranch("store.read_during_direct_write");
         std::copy_n(new_data, kSectorSize, sector.data());

@@ -30,8 +30,10 @@ class ReservedArea {
   // Of each copy of the version table. A tiny or fragmented area may not have room for the whole table.
   uint64_t GetVersionBlockCount() const { return version_block_count_; }
   // Whether the table has room for the version of the page that covers the data at the disk offset `offset`.
+  // Any other page may be outdated, so its entries prove nothing unless stored data matches them.
   bool HasPageVersion(uint64_t offset) const {
-    return (offset - layout_.GetExtentOffset(0)) / kDataSizePerChecksumPage < version_block_count_ * kVersionsPerBlock;
+    return (offset - layout_.GetExtentOffset(0)) / kDataSizePerChecksumPage <
+           version_block_count_ * kVersionsPerBlock;
   }
   uint64_t GetVersionBlockOffset(uint64_t copy, uint64_t block) const;
   uint64_t GetSpareBlockOffset(uint64_t block) const { return GetBlockOffset(first_spare_block_ + block); }

@@ -284,7 +284,7 @@ SectorMask SplitBlocks::VerifySectors(uint64_t offset, SectorMask sectors, const
     }
     CountRareBranch("store.split_block_poisoned");
     poison.FillSectors(sector);
-    poison.StoreLostChecksum(sector, checksum);
+    if (area_.HasPageVersion(offset)) poison.StoreLostChecksum(sector, checksum);
     block.checksums[index] = ComputeSectorChecksum(sector);
   };
   table_.VerifySectors({offset, kBlockSize}, stored_block.span(), record_marker, handle_mismatch);
