@@ -107,6 +107,7 @@ There, the guest wrote Y while the peer was out, or X became Y. The nodes hold t
 | Keep the stale replica for a salvage, and rebuild elsewhere | It needs a third server and a full copy. A damaged sector is then one of over 32,768 differences that look alike. |
 | Rejoin, and leave the differences as a mismatch | Every missed write would read as `EIO`, and as old data once the source is down. |
 | Answer the read without a write-back | An unacknowledged write could read as new and then as old. Ejecting the silent replica instead leads to the same resync. |
+| Leave unread ambiguous sectors out of the resync of a replica that was in sync until the attach | Not built, though possible: such a replica lacks only unacknowledged writes. Those would become mismatches, a read would still force the copy, and the simulator cannot check a resync that skips part of a format 1 intent. |
 | Store a checksum with each write to an unprotected extent, and copy only sectors that have one | Not built. It would tell written sectors from damaged ones after scattered writes, but not in an inherited intent, or on a disk without room for checksums. |
 
 So the copy remains, and is reported: both the write-back and such a resync emit `unverified_data_copied`. A reported mismatch has the same limit. While only one replica is in sync it returns that one's version,
