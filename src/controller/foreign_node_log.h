@@ -23,7 +23,8 @@ class ForeignNodeLog {
     if (!nodes_.contains(cluster_id) && nodes_.size() == kMaxClusterCount) return false;
     auto& nodes = nodes_[cluster_id];
     if (!nodes.contains(description) && nodes.size() == kMaxNodeCountPerCluster) return false;
-    RefusalTimes& times = nodes.try_emplace(description, current_time).first->second;
+    RefusalTimes& times =
+        nodes.try_emplace(description, RefusalTimes{.first_time = current_time}).first->second;
     times.last_time = current_time;
     return cluster_id != 0 && nodes_.size() == 1 + nodes_.count(0) &&
            current_time >= times.first_time + kMinClaimDuration;
