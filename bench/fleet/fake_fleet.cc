@@ -14,6 +14,7 @@
 #include "service/certificates.h"
 #include "service/daemon.h"
 #include "service/files.h"
+#include "service/instance_service.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -81,6 +82,7 @@ class FakeFleet {
       SW_ASSIGN_OR_RETURN(const TlsConfig tls, WriteCertificate({name, role}));
       nodes.push_back(std::make_unique<Node>(name, tls, options_.controllers, counters_));
       nodes_.push_back(nodes.back().get());
+      instance_services_[name] = CreateInstanceService({name, role});
     }
     return absl::OkStatus();
   }
@@ -91,6 +93,7 @@ class FakeFleet {
     for (FakeNode* node : nodes) {
       names.push_back(node->name());
       builder.RegisterService(node->name(), &node->GetService());
+      builder.RegisterService(node->name(), instance_services_.at(node->name()).get());
     }
     SW_ASSIGN_OR_RETURN(const Credentials credentials,
                         IssueCertificate(authority_, {"fake-listener"}, names, 24h));
@@ -150,6 +153,7 @@ class FakeFleet {
   std::vector<std::unique_ptr<FakeServer>> servers_;
   std::vector<std::unique_ptr<FakeHost>> hosts_;
   std::vector<FakeNode*> nodes_;
+  std::map<std::string, std::shared_ptr<grpc::Service>> instance_services_;  // By node name.
   std::vector<std::unique_ptr<grpc::Server>> listeners_;
 };
 
