@@ -32,7 +32,7 @@ but only until the first restart of the daemon, which is the worse way to find o
 | Either VM, while the old one is still connected | Fails | The old VM's writes fail |
 | An NBD VM beside an idle absent one | Waits for over 2 s | No wait |
 
-A VM is recognized by `comm` or by `argv[0]`, since `-name process=` changes the first. The tests' QEMU 10 and 11 run through `ld.so`, and so count as tools.
+An independent review later changed the case of a connected VM; see [below](#independent-review).
 
 ## Records that were forgotten
 
@@ -91,3 +91,52 @@ A handover used to compare counts of requests to decide whether only such writes
 | A VM writes on a standby after an outage of its daemon, and the owner has written meanwhile | The migration has completed. | It was undone. | The write waits for the operator's detach. |
 | A VM on the owner is busy, and another one writes on the standby within 0.5 s | The source has resumed at once, and the terminated destination empties its queue. | A terminated VM empties its queue, and its successor has booted on the standby. | Either choice revokes the live VM in one history, so both write. |
 | A VM writes on the standby, and then one on the owner that connected during the migration and has never written | The second is a resumed source. | The second is a destination that was started early. | The same. |
+
+## Independent review
+
+An independent model tester ran these rules with QEMU 7.2, 10.0 and 11.1. Each find has a test that failed before its fix, in `test_second_vm.py` or `test_old_client_writes.py`.
+
+### A second VM by mistake
+
+A VM that was started by mistake took the disk from the healthy one with its first write. On the socket, that looks like a successor beside a terminated VM.
+
+| Option | Result |
+| --- | --- |
+| Fail the new VM's writes, like a tool's | Not built. It has cached the file system meanwhile, and corrupts it once the first VM exits. |
+| Revoke the new VM at its first write | Not built. A terminated VM usually reconnects while its successor boots, so that successor would get I/O errors. |
+| Refuse it only if the first VM has written | Not built. It keeps read-only sharing, but admits two VMs that boot together, and needs a new field in the registry's file. |
+| **Chosen:** refuse its connection while a VM is connected | QEMU fails to start, as on an image lock. The data is safe in both histories. A successor starts once the old VM has exited. |
+
+A destination must connect beside its source, and a returning VM beside a stopped one. The command line tells them apart: it has `-incoming`. It must name the socket too, since a VM that
+once migrated keeps that option and can hot-plug a wrong volume. An absent VM still yields to a new one, because refusing that would bring back the wait after each restart.
+
+### Other finds
+
+| Fault | Fix |
+| --- | --- |
+| A QEMU behind a loader, or a renamed one, counted as a tool, and so had no protection. | The options `-device` and `-drive` identify it too. They replace `argv[0]`. The tests' QEMU 10 and 11 now count as VMs, without a change to the harness. |
+| With `hidepid`, a terminated VM that had reconnected overwrote its successor. | The successor's writes fail until that process exits, as they did while it was absent. |
+| A source resumed, wrote and exited in a partition. The next VM on its host replaced the stored record, so the destination was never revoked and overwrote that VM's data. The model has one record per process, and could not see it. | The resume's two sequences outlive the VM. |
+| A VM that replaced its connection, as for an online resize, moved behind its destination and revoked it. This was found by reading, and has only a unit test. | A further connection is recorded next to the first. |
+
+### The histories, checked again
+
+The last two rows of the table above compared only requests. The hosts can also read `-incoming`, so both arguments failed in part, and real QEMUs lost acknowledged data in both.
+
+| Case | Attempt | Verdict |
+| --- | --- | --- |
+| Two VMs write within 0.5 s | A source completes its writes before its destination runs. So any write of a VM that follows an incoming VM's first write supersedes that VM at once. The window was also wider than stated: with the controller down, one early write of the source was unprotected for the whole outage. | Fixed while the hosts have contact. Without it, a write just before the migration's end and one just after the resume run under the same sequence. |
+| The source has never written | A VM without `-incoming` is no destination, so the sequence at its boot counts as its start. | Fixed if it booted on the owner. The model showed the rest: one that booted on the standby shares its sequence with the destination's first write, like a VM that is booted by mistake after a migration. Two incoming VMs look alike. |
+| Both final writes | Storing the ranges settles the second until the log overflows. Nothing dates input that a stalled daemon has not read. | Limit. The write was never acknowledged, so no promise covers it. |
+| Replaced under a release before 2.0.1 | 2.0.1 does tell most such VMs apart, by their command lines, and its records stay valid. Only an NBD disk that was hot-plugged has two equal histories. | Limit. Keeping that search would serve only an upgrade that skips 2.0.1. |
+| Clients in another PID namespace | Revoking each absent client at a write costs an idle VM its disk after a tool's write. Refusing the write never ends, since no exit is visible. | Limit, as in 2.0.1, which did not wait for such clients either. |
+| A write of unknown age | The source's exit does not decide: `test_write_of_terminated_destination_spares_source_that_has_exited` lost data with that rule. A terminated QEMU differs only in its threads' stacks, which the daemon's user may not read. | The wait stays. It breaks the 2 s bound to keep a saved write, and ends at the detach that follows each migration anyway. |
+
+In each remaining case a live process makes a later write, which any shared disk would run too.
+
+### Cost
+
+With 4 KiB random writes over NBD at depth 32, `WriteFence` and `ClientRegistry` had 32 of about 7,400 samples of the host daemon: 0.4%, or about 65 ns per write.
+The daemon's whole CPU time per write was 11.9, 11.0 and 11.4 µs in 2.0.1, and 11.6, 12.9 and 12.2 µs now, alternating on three busy cores. That includes every other change since, and is within the noise.
+
+Nothing more could be deleted. Each rule of `WaitingWriters` and `PeerWrites` covers a write that has not run yet, or a tool, and the new rules cover neither.

@@ -90,7 +90,9 @@ class Attachment final : private MigrationRouter::Owner {
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const override {
     return environment_.handler.GetConnectionState(client);
   }
-  bool IsVm(uint64_t guest_id) const override { return environment_.handler.IsVm(guest_id); }
+  ClientKind GetClientKind(uint64_t guest_id) const override {
+    return environment_.handler.GetClientKind(guest_id);
+  }
   void RevokeProcess(uint64_t guest_id) override { environment_.handler.RevokeProcess(guest_id); }
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.

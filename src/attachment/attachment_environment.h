@@ -1,5 +1,6 @@
 #pragma once
 
+#include "attachment/client_kind.h"
 #include "attachment/migration_router.h"
 #include "base/network.h"
 #include "mirror/detection/lagging_servers.h"
@@ -32,7 +33,7 @@ class AttachmentHandler {
     return ConnectionState::kOpen;
   }
   // For a connected process.
-  virtual bool IsVm(uint64_t /*guest_id*/) const { return false; }
+  virtual ClientKind GetClientKind(uint64_t /*guest_id*/) const { return ClientKind::kUnknown; }
 
   // Refuses that client process from now on, if it is connected or has lost its connection.
   virtual void RevokeProcess(uint64_t /*guest_id*/) {}

@@ -124,9 +124,9 @@ bool MigrationRouter::FailIfSuperseded(ClientId client, StatusCallback& callback
 }
 
 void MigrationRouter::AddClient(ClientId client, uint64_t process_id) {
-  const bool is_vm = owner_.IsVm(process_id);
-  waiting_writers_.AddClient(client, process_id, is_vm);
-  if (is_vm) resume_detector_.AddClient(client, process_id);
+  const ClientKind kind = owner_.GetClientKind(process_id);
+  waiting_writers_.AddClient(client, process_id, IsVm(kind));
+  if (IsVm(kind)) resume_detector_.AddClient(client, process_id, kind);
 }
 
 void MigrationRouter::RemoveClient(ClientId client) {
@@ -295,7 +295,8 @@ void MigrationRouter::SubmitOrderedWrites() {
 }
 
 StatusCallback MigrationRouter::TrackWrite(ByteRange range, StatusCallback callback) {
-  if (waiting_writers_.StartWrite(selected_client_, /*is_held=*/local_device_ == nullptr))
+  if (waiting_writers_.StartWrite(selected_client_, /*is_held=*/local_device_ == nullptr,
+                                  resume_detector_.IsUnwrittenDestination(selected_client_)))
     ReportOverwrite([] {});
   resume_detector_.StartWrite(selected_client_);
   return [this, range, client = selected_client_,

@@ -14,15 +14,19 @@ ResumeDetector::Vm* ResumeDetector::FindVm(BlockDevice::ClientId client) const {
 void ResumeDetector::StoreVm(Vm& vm) {
   if (vm.record.start_sequence() == 0)
     vm.record.set_start_sequence(state_file_.content().assignment().sequence());
+  vm.record.set_source_sequence(stored_.source_sequence());
+  vm.record.set_resume_sequence(stored_.resume_sequence());
   stored_ = vm.record;
   state_file_.StoreWritingVm(stored_);
 }
 
-void ResumeDetector::AddClient(BlockDevice::ClientId client, uint64_t process_id) {
+void ResumeDetector::AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientKind kind) {
   Vm& vm = vms_[process_id];
   clients_[client] = &vm;
   if (stored_.process_id() == process_id) vm.record = stored_;
   vm.record.set_process_id(process_id);
+  if (kind == ClientKind::kBootedVm && vm.GetFirstSequence() == 0)
+    vm.boot_sequence = state_file_.content().assignment().sequence();
   if (!is_migrating_) StoreVm(vm);
 }
 
@@ -37,23 +41,20 @@ void ResumeDetector::SetMigrating(bool is_migrating) {
   is_migrating_ = is_migrating;
   if (is_migrating) return;
   has_peer_held_write_ = false;
-  const auto reset_record = [](pb::WritingVm& record) {
-    record.clear_resume_sequence();
-    record.clear_is_displaced();
-  };
   if (stored_.resume_sequence() != 0 || stored_.is_displaced()) {
-    reset_record(stored_);
+    stored_.clear_resume_sequence();
+    stored_.clear_is_displaced();
     state_file_.StoreWritingVm(stored_);
   }
   for (auto& [process_id, vm] : vms_) {
-    reset_record(vm.record);
+    vm.record.clear_is_displaced();
     if (vm.record.start_sequence() == 0) StoreVm(vm);
   }
 }
 
 void ResumeDetector::RecordRelease() {
   for (auto& [process_id, vm] : vms_) {
-    vm.record.set_is_displaced(vm.record.start_sequence() != 0);
+    vm.record.set_is_displaced(vm.GetFirstSequence() != 0);
     vm.is_draining = vm.write_count > 0;
   }
   if (stored_.process_id() == 0) return;
@@ -76,7 +77,8 @@ bool ResumeDetector::RecordSubmittedWrite(BlockDevice::ClientId client) {
     return false;
   const bool has_resumed = vm->record.is_displaced() && !vm->is_draining;
   if (has_resumed) {
-    vm->record.set_resume_sequence(state_file_.content().assignment().sequence());
+    stored_.set_source_sequence(vm->GetFirstSequence());
+    stored_.set_resume_sequence(state_file_.content().assignment().sequence());
     resume_time_ = loop_.GetTime();
   }
   vm->record.clear_is_displaced();
@@ -91,6 +93,11 @@ void ResumeDetector::FinishWrite(BlockDevice::ClientId client) {
   vm->finish_time = loop_.GetTime();
 }
 
+bool ResumeDetector::IsUnwrittenDestination(BlockDevice::ClientId client) const {
+  const Vm* const vm = FindVm(client);
+  return vm != nullptr && vm->GetFirstSequence() == 0;
+}
+
 bool ResumeDetector::IsRevoked(BlockDevice::ClientId client) const {
   const Vm* const vm = FindVm(client);
   return vm != nullptr && vm->is_revoked;
@@ -99,7 +106,7 @@ bool ResumeDetector::IsRevoked(BlockDevice::ClientId client) const {
 std::optional<uint64_t> ResumeDetector::ApplyPeerState(const pb::PeerState& state) {
   const pb::WritingVm& peer_vm = state.writing_vm();
   has_peer_held_write_ = !state.held_writes().empty();
-  if (stored_.has_no_source() || peer_vm.start_sequence() >= stored_.start_sequence() ||
+  if (stored_.has_no_source() || peer_vm.source_sequence() >= stored_.start_sequence() ||
       stored_.start_sequence() >= peer_vm.resume_sequence())
     return std::nullopt;
   if (const auto entry = vms_.find(stored_.process_id()); entry != vms_.end())

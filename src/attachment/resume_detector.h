@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "attachment/client_kind.h"
 #include "attachment/client_state_file.h"
 #include "base/block_device.h"
 #include "base/event_loop.h"
@@ -22,7 +23,7 @@ class ResumeDetector {
       : loop_(loop), state_file_(state_file), stored_(state_file.content().writing_vm()) {}
 
   // Only for the connections of VMs. The other calls ignore other clients.
-  void AddClient(BlockDevice::ClientId client, uint64_t process_id);
+  void AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientKind kind);
   void RemoveClient(BlockDevice::ClientId client);
   void SetMigrating(bool is_migrating);
   // Call when this host gives up the volume, once every received write has started.
@@ -38,6 +39,7 @@ class ResumeDetector {
   bool HasResumedSince(MonotonicTime time) const {
     return stored_.resume_sequence() != 0 && resume_time_ >= time;
   }
+  bool IsUnwrittenDestination(BlockDevice::ClientId client) const;
   bool IsRevoked(BlockDevice::ClientId client) const;
 
   void AddToState(pb::PeerState& state) const { *state.mutable_writing_vm() = stored_; }
@@ -46,7 +48,13 @@ class ResumeDetector {
 
  private:
   struct Vm {
+    // Returns a sequence at which the VM is known to have run, or 0.
+    uint64_t GetFirstSequence() const {
+      return record.start_sequence() != 0 ? record.start_sequence() : boot_sequence;
+    }
+
     pb::WritingVm record;
+    uint64_t boot_sequence = 0;  // At its first connection, unless it is incoming.
     bool is_revoked = false;
     // It was busy at the release. So it is no stopped source, but may be a replaced VM that empties its
     // queue.

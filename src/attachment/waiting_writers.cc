@@ -192,7 +192,7 @@ MonotonicTime WaitingWriters::GetWriteTimeBound() const {
   return std::min(loop_.GetTime(), DecodeStoredTime(stored_.write_deadline_nanoseconds()));
 }
 
-bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
+bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held, bool is_destination) {
   if (loop_.GetTime() > DecodeStoredTime(stored_.write_deadline_nanoseconds()))
     StoreWriteDeadline(loop_.GetTime() + kClientStoreInterval);
   const auto entry = clients_.find(client);
@@ -202,6 +202,7 @@ bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
     pb::StoredWriters::Writer& writer = *stored_.add_writers();
     writer.set_id(loop_.GenerateRandom());
     writer.set_process_id(entry->second.process_id);
+    writer.set_is_destination(is_destination);
     if (entry->second.outage_time && loop_.GetTime() < entry->second.connect_time + kQemuResendTimeout)
       writer.set_outage_nanoseconds(entry->second.outage_time->time_since_epoch() / 1ns);
     if (loop_.GetTime() >= GetInputTime() + kQemuResendTimeout && writer.outage_nanoseconds() == 0)
@@ -211,6 +212,7 @@ bool WaitingWriters::StartWrite(BlockDevice::ClientId client, bool is_held) {
   }
   const size_t superseded_count = ListSupersededPeerWriters().size();
   last_write_time_ = loop_.GetTime();
+  if (entry != clients_.end() && entry->second.is_vm) vm_write_time_ = last_write_time_;
   if (write_count_++ == 0) first_write_time_ = last_write_time_;
   return ListSupersededPeerWriters().size() > superseded_count;
 }
@@ -224,8 +226,10 @@ void WaitingWriters::FinishWrite(BlockDevice::ClientId client) {
 
 std::vector<uint64_t> WaitingWriters::ListSupersededPeerWriters() const {
   std::vector<uint64_t> writer_ids;
-  for (const auto& [writer_id, start_time] : peer_start_times_) {
-    if (first_write_time_ > start_time && last_write_time_ >= start_time + kMinWaitDuration)
+  for (const auto& [writer_id, writer] : peer_writers_) {
+    if (first_write_time_ > writer.start_time &&
+        (last_write_time_ >= writer.start_time + kMinWaitDuration ||
+         (writer.is_destination && vm_write_time_ > writer.start_time)))
       writer_ids.push_back(writer_id);
   }
   return writer_ids;
@@ -236,6 +240,7 @@ void WaitingWriters::AddToState(pb::PeerState& state) const {
     if (writer.is_superseded()) continue;
     pb::PeerWriter& entry = *state.add_waiting_writers();
     entry.set_id(writer.id());
+    entry.set_is_destination(writer.is_destination());
     entry.set_age_microseconds((loop_.GetTime() - DecodeStoredTime(writer.start_nanoseconds())) / 1us);
   }
   for (const uint64_t writer_id : ListSupersededPeerWriters()) state.add_superseded_writer_ids(writer_id);
@@ -253,10 +258,11 @@ void WaitingWriters::ApplyPeerState(const pb::PeerState& state) {
   peer_write_time_bound_.reset();
   if (state.has_write_age_microseconds())
     peer_write_time_bound_ = DecodePeerAge(state.write_age_microseconds(), loop_.GetTime());
-  peer_start_times_.clear();
+  peer_writers_.clear();
   for (int index = 0; index < std::min(state.waiting_writers_size(), kMaxProcessCount); ++index) {
     const pb::PeerWriter& writer = state.waiting_writers(index);
-    peer_start_times_[writer.id()] = DecodePeerAge(writer.age_microseconds(), loop_.GetTime());
+    peer_writers_[writer.id()] = {DecodePeerAge(writer.age_microseconds(), loop_.GetTime()),
+                                  writer.is_destination()};
   }
   for (pb::StoredWriters::Writer& writer : *stored_.mutable_writers()) {
     if (writer.is_superseded() || std::ranges::count(state.superseded_writer_ids(), writer.id()) == 0)

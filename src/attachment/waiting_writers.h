@@ -20,7 +20,8 @@ namespace sidewinder {
 // disconnected. A VM's does not, since a resumed source can exit too.
 class WaitingWriters {
  public:
-  // Longer than an ordinary handover, during which two clients may both write.
+  // Longer than an ordinary handover, during which two clients may both write. The first write of a
+  // migration's destination needs no such time, since its source has completed its writes by then.
   static constexpr Duration kMinWaitDuration = 500ms;
 
   WaitingWriters(EventLoop& loop, ClientStateFile& state_file, ProcessRevoker revoke_process)
@@ -52,7 +53,7 @@ class WaitingWriters {
   // During a migration, no write has arrived after the result, in an earlier daemon either.
   MonotonicTime GetWriteTimeBound() const;
   // Returns true if the write supersedes a process of the peer. Must be followed by FinishWrite.
-  bool StartWrite(BlockDevice::ClientId client, bool is_held);
+  bool StartWrite(BlockDevice::ClientId client, bool is_held, bool is_destination);
   void FinishWrite(BlockDevice::ClientId client);
 
   void AddToState(pb::PeerState& state) const;
@@ -65,6 +66,11 @@ class WaitingWriters {
     MonotonicTime connect_time;
     std::optional<MonotonicTime> outage_time;  // Set if it may have reconnected for an older request.
     std::optional<MonotonicTime> write_time;
+  };
+
+  struct PeerWriter {
+    MonotonicTime start_time;
+    bool is_destination = false;
   };
 
   // Repeats during a migration, so that the next daemon knows when each process lost its connection.
@@ -93,11 +99,12 @@ class WaitingWriters {
   MonotonicTime stall_end_time_;                        // Includes the time to read the sockets.
   std::optional<MonotonicTime> peer_write_time_;        // Of its connected clients.
   std::optional<MonotonicTime> peer_write_time_bound_;  // Of any client.
-  std::map<uint64_t, MonotonicTime> peer_start_times_;  // By writer id.
+  std::map<uint64_t, PeerWriter> peer_writers_;         // By writer id.
   size_t write_count_ = 0;
   MonotonicTime first_write_time_;  // Since `write_count_` was last 0.
   MonotonicTime last_write_time_;
-  MonotonicTime finish_time_;  // Of the last write of any client.
+  MonotonicTime vm_write_time_;  // Of the last write of a VM.
+  MonotonicTime finish_time_;    // Of the last write of any client.
 };
 
 }  // namespace sidewinder

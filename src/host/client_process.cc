@@ -29,6 +29,10 @@ uint64_t GetPeerInode(int descriptor) {
   return has_inode ? attributes.st_ino : 0;
 }
 
+bool HasOption(std::string_view command_line, std::string_view option) {
+  return command_line.find(fmt::format("{0}{1}{0}", '\0', option)) != std::string_view::npos;
+}
+
 }  // namespace
 
 ProcessIdentity GetPeerProcess(int descriptor) {
@@ -40,19 +44,22 @@ ProcessIdentity GetPeerProcess(int descriptor) {
           ReadProcessStat(credentials.pid).value_or(ProcessStat()).start_time};
 }
 
-absl::StatusOr<ProcessKind> ReadProcessKind(ProcessIdentity process) {
-  // QEMU's option `-name process=NAME` changes `comm`, and a launcher may choose any argv[0].
-  for (const char* file_name : {"comm", "cmdline"}) {
-    const absl::StatusOr<std::string> text =
-        ReadFile(fmt::format("/proc/{}/{}", process.process_id, file_name));
-    if (absl::IsResourceExhausted(text.status())) return text.status();
-    if (!text.ok()) return ProcessKind::kUnknown;
-    const std::string name =
-        std::filesystem::path(text->substr(0, std::min(text->find('\0'), text->find('\n')))).filename();
-    if (name.starts_with("qemu-system") || name.starts_with("qemu-kvm") || name == "kvm")
-      return ProcessKind::kVm;
+absl::StatusOr<ClientKind> ReadClientKind(ProcessIdentity process, std::string_view socket_name) {
+  const auto name = ReadFile(fmt::format("/proc/{}/comm", process.process_id));
+  const auto command_line = ReadFile(fmt::format("/proc/{}/cmdline", process.process_id));
+  for (const absl::Status& status : {name.status(), command_line.status()}) {
+    if (absl::IsResourceExhausted(status)) return status;
   }
-  return ProcessKind::kTool;
+  if (!name.ok() || !command_line.ok()) return ClientKind::kUnknown;
+  // The name can be anything after `-name process=NAME`, or behind a loader. No tool of QEMU has these
+  // options.
+  if (!name->starts_with("qemu-system") && !name->starts_with("qemu-kvm") && *name != "kvm\n" &&
+      !HasOption(*command_line, "-device") && !HasOption(*command_line, "-drive"))
+    return ClientKind::kTool;
+  // The command line does not name a disk that is hot-plugged after the migration.
+  const bool is_incoming =
+      HasOption(*command_line, "-incoming") && command_line->find(socket_name) != std::string::npos;
+  return is_incoming ? ClientKind::kIncomingVm : ClientKind::kBootedVm;
 }
 
 bool MayBeRunning(ProcessIdentity process) {

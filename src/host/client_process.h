@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "absl/status/statusor.h"
+#include "attachment/client_kind.h"
 
 namespace sidewinder {
 
@@ -17,17 +19,12 @@ struct ProcessIdentity {
   bool operator==(const ProcessIdentity&) const = default;
 };
 
-enum class ProcessKind {
-  kVm,  // A QEMU system emulator.
-  kTool,
-  kUnknown,  // /proc does not show the process.
-};
-
 // Returns the process that has connected the Unix socket `descriptor`.
 ProcessIdentity GetPeerProcess(int descriptor);
 
-// Fails only if the daemon lacks the descriptors or the memory to read /proc.
-absl::StatusOr<ProcessKind> ReadProcessKind(ProcessIdentity process);
+// `socket_name` is a part of the volume's socket paths. Fails only if the daemon lacks the descriptors or the
+// memory to read /proc.
+absl::StatusOr<ClientKind> ReadClientKind(ProcessIdentity process, std::string_view socket_name);
 
 // False only if `process` is known to have exited.
 bool MayBeRunning(ProcessIdentity process);

@@ -28,7 +28,7 @@ absl::Status ClientRegistry::LoadEntries() {
   std::list<Entry> entries;
   for (Entry entry; text >> entry.process.process_id >> entry.process.start_time >> entry.sequence;) {
     if (!MayBeRunning(entry.process)) continue;
-    SW_ASSIGN_OR_RETURN(entry.kind, ReadProcessKind(entry.process));
+    SW_ASSIGN_OR_RETURN(entry.kind, ReadClientKind(entry.process, path_.stem().string()));
     entries.push_back(entry);
   }
   entries_ = std::move(entries);
@@ -68,13 +68,19 @@ void ClientRegistry::CommitChange() {
 absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdentity process,
                                                                     uint64_t sequence) {
   SW_RETURN_IF_ERROR(RefuseIfRevoked(process.Encode()));
-  SW_ASSIGN_OR_RETURN(const ProcessKind kind, ReadProcessKind(process));
+  SW_ASSIGN_OR_RETURN(const ClientKind kind, ReadClientKind(process, path_.stem().string()));
   entries_.remove_if([](const Entry& entry) { return entry.is_lost && !MayBeRunning(entry.process); });
   auto entry = std::ranges::find_if(
       entries_, [&](const Entry& other) { return other.is_lost && other.process == process; });
   const bool is_reconnect = entry != entries_.end();
-  if (!is_reconnect) entry = entries_.emplace(entries_.end());
-  const Entry previous_entry = std::exchange(*entry, {process, sequence, kind, /*is_lost=*/false});
+  if (!is_reconnect) {
+    // A further connection keeps the order of the processes, also once the first one has closed.
+    entry = std::ranges::find(entries_, process, &Entry::process);
+    if (entry == entries_.end() && kind == ClientKind::kBootedVm) SW_RETURN_IF_ERROR(CheckBootedVm(process));
+    entry = entries_.emplace(entry);
+  }
+  const Entry previous_entry =
+      std::exchange(*entry, {process, sequence, kind, /*is_lost=*/false, /*has_reconnected=*/is_reconnect});
   CommitChange();
   if (const absl::Status status = SynchronizeFile(); !status.ok()) {
     *entry = previous_entry;
@@ -85,6 +91,17 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
     entries_.erase(entry);
     CommitChange();
   }));
+}
+
+// Substitutes for QEMU's image lock, which a socket lacks.
+absl::Status ClientRegistry::CheckBootedVm(ProcessIdentity process) const {
+  const auto user = std::ranges::find_if(entries_, [](const Entry& entry) {
+    return IsVm(entry.kind) && !entry.is_lost && entry.sequence != 0 && MayBeRunning(entry.process);
+  });
+  if (user == entries_.end()) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      fmt::format("refusing the VM with pid={}: the VM with pid={} uses the volume. Stop that VM first",
+                  process.process_id, user->process.process_id));
 }
 
 void ClientRegistry::RecordLostConnection(uint64_t guest_id) {
@@ -123,9 +140,9 @@ absl::Status ClientRegistry::AdmitWrite(uint64_t guest_id, uint64_t return_seque
   const auto writer =
       std::ranges::find(entries_, guest_id, [](const Entry& entry) { return entry.process.Encode(); });
   if (writer == entries_.end()) return absl::InternalError("the writer has no recorded connection");
-  if (writer->kind != ProcessKind::kVm) SW_RETURN_IF_ERROR(CheckToolWrite(*writer, return_sequence));
-  for (auto entry = entries_.begin(); writer->kind == ProcessKind::kVm && entry != writer; ++entry) {
-    if (entry->kind == ProcessKind::kVm && entry->sequence != 0) RevokeProcess(entry->process.Encode());
+  if (!IsVm(writer->kind)) SW_RETURN_IF_ERROR(CheckToolWrite(*writer, return_sequence));
+  for (auto entry = entries_.begin(); IsVm(writer->kind) && entry != writer; ++entry) {
+    if (IsVm(entry->kind) && entry->sequence != 0) RevokeProcess(entry->process.Encode());
   }
   RevokeConnectionsBefore(return_sequence);
   SW_RETURN_IF_ERROR(SynchronizeFile());
@@ -137,10 +154,10 @@ absl::Status ClientRegistry::CheckToolWrite(const Entry& writer, uint64_t return
   bool is_earlier = true;
   for (const Entry& entry : entries_) {
     is_earlier &= &entry != &writer;
-    // An absent process that /proc hides may be a VM that the writer replaces.
-    const bool may_be_vm = entry.kind == ProcessKind::kVm ||
-                           (entry.kind == ProcessKind::kUnknown && entry.process.process_id != 0 &&
-                            is_earlier && IsAbsent(entry.process));
+    // A process that /proc hides may be a terminated VM that repeats its writes.
+    const bool may_be_vm =
+        IsVm(entry.kind) || (entry.kind == ClientKind::kUnknown && entry.process.process_id != 0 &&
+                             is_earlier && (entry.has_reconnected || IsAbsent(entry.process)));
     if (!may_be_vm || entry.sequence == 0 || (entry.sequence < return_sequence && IsAbsent(entry.process)) ||
         !MayBeRunning(entry.process))
       continue;
@@ -176,10 +193,10 @@ void ClientRegistry::RevokeProcess(uint64_t guest_id) {
   CommitChange();
 }
 
-bool ClientRegistry::IsVm(uint64_t guest_id) const {
-  return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return entry.process.Encode() == guest_id && entry.kind == ProcessKind::kVm;
-  });
+ClientKind ClientRegistry::GetClientKind(uint64_t guest_id) const {
+  const auto entry =
+      std::ranges::find(entries_, guest_id, [](const Entry& other) { return other.process.Encode(); });
+  return entry != entries_.end() ? entry->kind : ClientKind::kUnknown;
 }
 
 std::vector<uint64_t> ClientRegistry::ListLostConnections(bool is_revoked) const {

@@ -31,7 +31,8 @@ class ClientRegistry {
   absl::Status SynchronizeFile();
 
   // Records a connection under the assignment `sequence`, until the result is destroyed. It replaces a lost
-  // one of `process`. Returns PermissionDenied if that is revoked.
+  // one of `process`. Returns PermissionDenied if that is revoked, or is a newly booted VM beside a
+  // connected VM.
   absl::StatusOr<std::shared_ptr<void>> AddConnection(ProcessIdentity process, uint64_t sequence);
   // Call when the host ends an open connection, before the result of AddConnection is destroyed.
   void RecordLostConnection(uint64_t guest_id);
@@ -48,7 +49,7 @@ class ClientRegistry {
   // Has no effect on a process without a record.
   void RevokeProcess(uint64_t guest_id);
 
-  bool IsVm(uint64_t guest_id) const;
+  ClientKind GetClientKind(uint64_t guest_id) const;
   // Returns the `guest_id` of each lost connection that is not revoked.
   std::vector<uint64_t> ListLostProcesses() const { return ListLostConnections(/*is_revoked=*/false); }
   std::vector<uint64_t> ListRevokedProcesses() const { return ListLostConnections(/*is_revoked=*/true); }
@@ -64,8 +65,9 @@ class ClientRegistry {
     uint64_t sequence = 0;  // Assignment.sequence at the connection, or 0 once it is revoked.
 
     // The file omits the rest.
-    ProcessKind kind = ProcessKind::kUnknown;
+    ClientKind kind = ClientKind::kUnknown;
     bool is_lost = true;
+    bool has_reconnected = false;
     absl::Time refusal_time = absl::InfinitePast();
   };
 
@@ -74,6 +76,7 @@ class ClientRegistry {
   // Follows each change of `entries_`.
   void CommitChange();
   absl::Status RefuseIfRevoked(uint64_t guest_id);
+  absl::Status CheckBootedVm(ProcessIdentity process) const;
   absl::Status CheckToolWrite(const Entry& writer, uint64_t return_sequence) const;
   std::vector<uint64_t> ListLostConnections(bool is_revoked) const;
   bool IsAbsent(ProcessIdentity process) const;

@@ -33,7 +33,7 @@ class ExportedVolume final : private AttachmentHandler {
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const override {
     return sockets_.GetConnectionState(client);
   }
-  bool IsVm(uint64_t guest_id) const override { return sockets_.IsVm(guest_id); }
+  ClientKind GetClientKind(uint64_t guest_id) const override { return sockets_.GetClientKind(guest_id); }
   void RevokeProcess(uint64_t guest_id) override { sockets_.RevokeProcess(guest_id); }
   void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }

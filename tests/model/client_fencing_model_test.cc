@@ -5,7 +5,8 @@
 // - another process has written between its detach and its reconnect,
 // - a VM that connected to its host later has written, or
 // - its source has resumed and written after this process's first write arrived, and its host has not
-//   given up the volume between that write's issue and its run.
+//   given up the volume between that write's issue and its run. A source that has never written must have
+//   booted on the owner.
 // A tool does not write beside a VM of its host that may still write.
 // Progress: the running VM is revoked only after a detach. This assumes that a VM with a
 // queued write counts as busy. If it is absent, WaitingWriters holds that write instead.
@@ -53,6 +54,7 @@ struct Process {
   WritePhase write_phase = WritePhase::kIdle;
   bool has_written = false;
   uint8_t start_rank = 0;  // Orders WritingVm.start_sequence, and is 0 without one.
+  uint8_t boot_rank = 0;   // The same for the sequence at which it has booted.
   bool is_displaced = false;
   bool is_draining = false;
   bool has_no_source = false;
@@ -101,6 +103,8 @@ class ClientFencingModel final : public StateSearch<State> {
     for (const uint8_t host : {0, 1}) ExploreHost(state, host);
   }
 
+  static uint8_t GetFirstRank(const Process& vm) { return vm.start_rank != 0 ? vm.start_rank : vm.boot_rank; }
+
   static bool IsAttached(const State& state, uint8_t host) {
     return host == state.owner || host == state.standby;
   }
@@ -147,7 +151,7 @@ class ClientFencingModel final : public StateSearch<State> {
     const bool is_waiting = is_intact && !process.has_run && index == state.process_count - 1;
     AddStep(is_waiting, "terminate the running VM, and boot process", index,
             [&](State& next) { run_vm(next, kNone); });
-    AddStep(is_waiting && process.start_rank == 0 && running.write_phase == WritePhase::kIdle &&
+    AddStep(is_waiting && GetFirstRank(process) == 0 && running.write_phase == WritePhase::kIdle &&
                 running.host != process.host && !running.is_revoked && !running.has_revocation,
             "migrate to process", index, [&](State& next) { run_vm(next, state.running_index); });
     const bool has_successor = std::ranges::any_of(state.processes, [&](const Process& other) {
@@ -155,7 +159,8 @@ class ClientFencingModel final : public StateSearch<State> {
     });
     AddStep(index == state.source_index && !process.is_detached && !has_successor && !process.is_replaced,
             "terminate the destination, and resume process", index, [&](State& next) {
-              if (process.start_rank != 0) next.processes[index].undone_index = state.running_index;
+              if (process.start_rank != 0 || process.is_displaced)
+                next.processes[index].undone_index = state.running_index;
               run_vm(next, kNone);
             });
   }
@@ -203,12 +208,14 @@ class ClientFencingModel final : public StateSearch<State> {
   }
 
   void DetectResume(State& state, Process& vm) const {
+    const uint8_t first_rank = GetFirstRank(vm);
     if (vm.start_rank == 0) vm.start_rank = ++state.last_start_rank;
+    vm.boot_rank = 0;
     const bool is_displaced = std::exchange(vm.is_displaced, false);
     if (bug_ != PlantedBug::kDestinationRevokesSource && !is_displaced) return;
     if (vm.is_draining && bug_ != PlantedBug::kBusyVmCountsAsSource) return;
     for (Process& other : state.processes) {
-      const uint8_t min_rank = bug_ == PlantedBug::kDestinationRevokesSource ? 0 : vm.start_rank;
+      const uint8_t min_rank = bug_ == PlantedBug::kDestinationRevokesSource ? 0 : first_rank;
       other.has_revocation |=
           other.host == state.standby && other.start_rank > min_rank && !other.has_no_source;
     }
@@ -217,7 +224,7 @@ class ClientFencingModel final : public StateSearch<State> {
   static void ReleaseVolume(State& state) {
     for (Process& process : state.processes) {
       if (process.host != state.owner) continue;
-      process.is_displaced = process.start_rank != 0;
+      process.is_displaced = GetFirstRank(process) != 0;
       process.is_draining = process.write_phase != WritePhase::kIdle;
       if (process.is_draining) process.undone_index = kNone;
     }
@@ -270,6 +277,11 @@ class ClientFencingModel final : public StateSearch<State> {
                     .start_rank = is_tool || state.standby != kNone ? uint8_t{0} : ++next.last_start_rank};
               });
     }
+    AddStep(IsAttached(state, host) && state.standby != kNone && state.process_count < kProcessCount,
+            "start VM without -incoming on host", host, [&](State& next) {
+              next.processes[next.process_count++] = {
+                  .host = host, .is_connected = true, .boot_rank = ++next.last_start_rank};
+            });
     const bool has_revocation = std::ranges::any_of(state.processes, [&](const Process& process) {
       return process.host == host && process.has_revocation;
     });

@@ -1,5 +1,6 @@
 """A client process that has lost its connection still runs, and a new one uses the volume."""
 
+import signal
 import socket
 import subprocess
 import time
@@ -7,7 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from case_helpers import MIB, check_promise, known_bug, wait_for_promise
+from case_helpers import MIB, check_promise, wait_for_promise
 from harness import wait_until
 from scripted_clients import (BLOCK_SIZE, MAX_WAIT, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest,
                               attach_volume, attach_with_standby, kill_proxies, measure_wait, restart_node)
@@ -62,7 +63,7 @@ def test_stopped_source_does_not_replay_after_a_partition_and_a_detach(start_clu
         check_promise(client.read_data() == NEW_DATA, "the source has repeated its write")
 
 
-def terminate_vm_with_queued_writes(cluster, guest):
+def terminate_vm_with_queued_writes(cluster, guest, is_paused=False):
     """Returns while host0 runs again, and 4 s before QEMU's next attempt to reconnect."""
     guest.write_data(0, bytes(BLOCK_SIZE))
     cluster.run("cluster", "kill", "host0")
@@ -70,6 +71,8 @@ def terminate_vm_with_queued_writes(cluster, guest):
         guest.submit_request(slot, guest.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
     time.sleep(3.3)  # QEMU retries 1, 3 and 7 s after the first request.
     guest.process.terminate()
+    if is_paused:
+        guest.process.send_signal(signal.SIGSTOP)
     cluster.run("cluster", "start", "host0")
     cluster.wait_until_healthy()
 
@@ -116,8 +119,9 @@ def test_terminated_vm_does_not_overwrite_its_successor(start_cluster, exit_stac
         attach_volume(cluster, "host1", "--standby")
     old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
     delay_writes(cluster, cause)
-    terminate_vm_with_queued_writes(cluster, old_guest)
+    terminate_vm_with_queued_writes(cluster, old_guest, is_paused=True)
     guest = ScriptedGuest(exit_stack, attachment, frontend)
+    old_guest.process.send_signal(signal.SIGCONT)  # An earlier reconnect would have kept the successor out.
     guest.write_data(LAST_OFFSET, NEW_DATA)
     if cause == "second restart":  # The next daemon knows of the revocation.
         restart_node(cluster, "host0")
@@ -126,16 +130,17 @@ def test_terminated_vm_does_not_overwrite_its_successor(start_cluster, exit_stac
 
 
 @pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
-def test_connected_terminated_vm_does_not_overwrite_its_successor(cluster, exit_stack, attachment, frontend):
-    old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
+def test_reconnected_terminated_vm_does_not_overwrite_its_successor(cluster, exit_stack, idle_guest,
+                                                                    attachment, frontend):
     guest = ScriptedGuest(exit_stack, attachment, frontend)
+    idle_guest.read_data()
     delay_writes(cluster, "limit")
     for slot in range(QUEUED_WRITE_COUNT):
-        old_guest.submit_request(slot, old_guest.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
+        idle_guest.submit_request(slot, idle_guest.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
     time.sleep(0.3)  # QEMU reads its queue.
-    old_guest.process.terminate()
+    idle_guest.process.terminate()
     guest.write_data(LAST_OFFSET, NEW_DATA)
-    old_guest.process.wait(timeout=60)
+    idle_guest.process.wait(timeout=60)
     check_promise(guest.read_data(LAST_OFFSET) == NEW_DATA, "the VM has overwritten its successor's data")
 
 

@@ -724,6 +724,64 @@ def test_terminated_destination_spares_a_source_whose_host_missed_its_first_writ
         check_promise(client.read_data(last_offset) == NEW_DATA, "the destination has overwritten its source")
 
 
+def submit_writes_and_terminate(guest, write_count=40):
+    """Returns the offset of the last write. QEMU sends 16 at a time."""
+    guest.run_qmp("stop")  # QEMU then reads all requests at once.
+    for slot in range(write_count):
+        guest.submit_request(slot, guest.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
+    guest.run_qmp("cont")
+    time.sleep(0.1)
+    guest.process.terminate()
+    return (write_count - 1) * BLOCK_SIZE
+
+
+@pytest.mark.parametrize("case", ["resumes at once", "has never written"])
+def test_terminated_destination_spares_a_source_with_a_single_write(cluster, exit_stack, case):
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "nbd")
+    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    if case == "resumes at once":
+        cluster.run("cluster", "pause", "controller0")  # Delays the handover.
+    else:
+        destination.write_data(0, OLD_DATA)
+        cluster.run("volume", "limit", "vol0", "--iops", 2)
+    offset = submit_writes_and_terminate(destination)
+    source.run_qmp("cont")
+    source.write_data(offset, NEW_DATA)
+    source.kill()
+    cluster.run("cluster", "resume", "controller0")
+    cluster.run("volume", "limit", "vol0", "--iops", 0)
+    destination.process.wait(timeout=60)
+    with RawNbdClient(owner) as client:
+        check_promise(client.read_data(offset) == NEW_DATA, "the destination has overwritten its source")
+
+
+def test_stalled_destination_spares_the_successor_of_its_resumed_source(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "nbd")
+    source.write_data(0, bytes(BLOCK_SIZE))
+    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    destination.write_data(0, OLD_DATA)
+    cluster.run("volume", "limit", "vol0", "--iops", 2)
+    offset = submit_writes_and_terminate(destination)
+    destination.process.send_signal(signal.SIGSTOP)
+    cluster.run("volume", "limit", "vol0", "--iops", 0)  # Its host then has no write of it.
+    cluster.run("cluster", "partition", "host0", "host1")
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    source.kill()
+    guest = ScriptedGuest(exit_stack, owner, "nbd")
+    guest.write_data(offset, NEW_DATA)
+    destination.process.send_signal(signal.SIGCONT)
+    time.sleep(1)
+    cluster.run("cluster", "heal")
+    destination.process.wait(timeout=60)
+    check_promise(guest.read_data(offset) == NEW_DATA, "the destination has overwritten the new VM's data")
+
+
 def test_vm_migrates_back_and_forth_beside_its_stopped_sources(cluster, exit_stack):
     attachments = attach_with_standby(cluster)
     guest = ScriptedGuest(exit_stack, attachments[0], "nbd")

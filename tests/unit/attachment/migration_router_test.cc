@@ -40,7 +40,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   uint64_t GetLastWriteSequence() const override { return 0; }
   void RecordDiscardedWrites(size_t write_count, std::string_view) override { discard_count += write_count; }
   ConnectionState GetConnectionState(BlockDevice::ClientId) const override { return ConnectionState::kOpen; }
-  bool IsVm(uint64_t) const override { return are_clients_vms; }
+  ClientKind GetClientKind(uint64_t) const override { return client_kind; }
   void RevokeProcess(uint64_t guest_id) override { revoked_ids.push_back(guest_id); }
   void SetUp() override {
     router.SetSize(kGiB);
@@ -98,7 +98,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   std::vector<absl::StatusCode> read_codes;
   std::vector<uint64_t> revoked_ids;
   size_t discard_count = 0;
-  bool are_clients_vms = false;
+  ClientKind client_kind = ClientKind::kTool;
 };
 
 TEST_F(MigrationRouterTest, ForwardsBoundedNumberOfReadsWithoutHandover) {
@@ -469,7 +469,7 @@ TEST_F(MigrationRouterTest, EveryWaitingClientIsSuperseded) {
 struct ResumedSourceTest : MigrationRouterTest {
   void SetUp() override {
     MigrationRouterTest::SetUp();
-    are_clients_vms = true;
+    client_kind = ClientKind::kIncomingVm;
     HandOver(peer);
     peer.AddClient(nullptr, 1);
     WriteOnPeer();
@@ -539,6 +539,28 @@ TEST_F(ResumedSourceTest, HandoversBeforeTheMigrationOrWithoutAWriteRevokeNobody
   scheduler.RunFor(2s);
   EXPECT_THAT(revoked_ids, ElementsAre());
   EXPECT_FALSE(peer.IsReportingResume() || router.IsReportingResume());
+}
+
+TEST_F(ResumedSourceTest, WriteRightAfterAVmsFirstWriteSupersedesOnlyADestination) {
+  for (const ClientKind kind : {ClientKind::kBootedVm, ClientKind::kIncomingVm}) {
+    client_kind = kind;
+    router.CancelClientRequests(nullptr);
+    router.RemoveClient(nullptr);
+    router.AddClient(nullptr, 2);
+    StartDestinationWrite();
+    scheduler.RunFor(10ms);
+    WriteOnPeer();
+    EXPECT_EQ(absl::IsFailedPrecondition(write_status), kind == ClientKind::kIncomingVm);
+  }
+}
+
+TEST_F(ResumedSourceTest, FirstWriteOfABootedSourceRevokesItsDestination) {
+  client_kind = ClientKind::kBootedVm;
+  peer.RemoveClient(nullptr);
+  peer.AddClient(nullptr, 3);
+  RunDestination();
+  RunSource();
+  EXPECT_THAT(revoked_ids, testing::AllOf(testing::Contains(2), testing::Each(2)));
 }
 
 TEST_F(ResumedSourceTest, VmThatEmptiesItsQueueRevokesNobody) {

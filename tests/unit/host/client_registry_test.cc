@@ -49,6 +49,13 @@ class ClientRegistryTest : public testing::Test {
     return registration.status();
   }
 
+  // Leaves both VMs connected.
+  void ConnectNewVmWhileOldVmIsAbsent() {
+    ASSERT_TRUE(Connect(old_vm_).ok());
+    RestartDaemon();
+    ASSERT_TRUE(Connect(new_vm_).ok() && Connect(old_vm_).ok());
+  }
+
   bool MayWrite(ProcessIdentity process, uint64_t return_sequence = 10) {
     return registry_->AdmitWrite(process.Encode(), return_sequence).ok();
   }
@@ -72,7 +79,7 @@ class ClientRegistryTest : public testing::Test {
 };
 
 TEST_F(ClientRegistryTest, WriteOfAVmRevokesOnlyTheVmsThatConnectedBeforeIt) {
-  ASSERT_TRUE(Connect(old_vm_).ok() && Connect(new_vm_).ok());
+  ConnectNewVmWhileOldVmIsAbsent();
   RestartDaemon();
   ASSERT_TRUE(Connect(new_vm_).ok() && Connect(old_vm_).ok());
   EXPECT_TRUE(MayWrite(old_vm_));
@@ -85,10 +92,20 @@ TEST_F(ClientRegistryTest, WriteOfAVmRevokesOnlyTheVmsThatConnectedBeforeIt) {
 }
 
 TEST_F(ClientRegistryTest, VmThatHasUnpluggedTheDiskMayPlugItInAgain) {
-  ASSERT_TRUE(Connect(old_vm_).ok() && Connect(new_vm_).ok() && MayWrite(new_vm_));
+  ConnectNewVmWhileOldVmIsAbsent();
+  ASSERT_TRUE(MayWrite(new_vm_));
   registrations_.erase(old_vm_.Encode());
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_)));
+  EXPECT_TRUE(MayWrite(new_vm_));
+  registrations_.erase(new_vm_.Encode());
   EXPECT_TRUE(Connect(old_vm_).ok() && MayWrite(old_vm_));
-  EXPECT_FALSE(MayWrite(new_vm_));
+}
+
+TEST_F(ClientRegistryTest, VmThatReplacesItsConnectionKeepsItsOrder) {
+  ConnectNewVmWhileOldVmIsAbsent();
+  EXPECT_TRUE(Connect(old_vm_).ok() && MayWrite(old_vm_));
+  EXPECT_TRUE(MayWrite(new_vm_));
+  EXPECT_FALSE(MayWrite(old_vm_));
 }
 
 TEST_F(ClientRegistryTest, ToolWritesOnlyWhileNoVmRuns) {
@@ -122,7 +139,7 @@ TEST_F(ClientRegistryTest, RevocationNeedsNoFreeDescriptor) {
 }
 
 TEST_F(ClientRegistryTest, AdmitsNothingWhileTheFileCannotBeWritten) {
-  ASSERT_TRUE(Connect(old_vm_).ok() && Connect(new_vm_).ok());
+  ConnectNewVmWhileOldVmIsAbsent();
   signal(SIGXFSZ, SIG_IGN);
   {
     const auto restore_limit = LowerLimit(RLIMIT_FSIZE, 0);

@@ -1,0 +1,157 @@
+"""A second QEMU connects to a volume on the host where a VM uses it."""
+
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+
+from case_helpers import check_promise
+from harness import SIDEWINDER_EXECUTABLE, wait_until
+from harness.debian_programs import unpack_qemu
+from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
+                              restart_node)
+
+RENAME_OPTIONS = ("-name", "guest,process=guest")
+
+
+@pytest.fixture
+def attachment(cluster):
+    cluster.create_volume("vol0", "1G")
+    return attach_volume(cluster, "host0")
+
+
+def get_nbd_address(attachment):
+    return {"type": "unix", "path": attachment["nbd_uri"].split("socket=")[1]}
+
+
+def check_second_vm_does_not_start(exit_stack, attachment, frontend="nbd", **options):
+    with pytest.raises((RuntimeError, ConnectionError)):
+        ScriptedGuest(exit_stack, attachment, frontend, *RENAME_OPTIONS, **options)
+
+
+@pytest.mark.parametrize("frontend, second_frontend", [
+    ("nbd", "nbd"), ("nbd", "vhost-user"), ("vhost-user", "nbd")])
+def test_second_vm_starts_only_after_the_first_has_exited(cluster, exit_stack, attachment, frontend,
+                                                          second_frontend):
+    guest = ScriptedGuest(exit_stack, attachment, frontend)
+    check_second_vm_does_not_start(exit_stack, attachment, second_frontend)
+    guest.write_data(0, OLD_DATA)
+    restart_node(cluster, "host0")
+    guest.write_data(0, NEW_DATA)
+    check_second_vm_does_not_start(exit_stack, attachment, second_frontend)
+    log = "".join(path.read_text() for path in cluster.directory.glob("host0/*.log"))
+    assert f"the VM with pid={guest.process.pid} uses the volume" in log
+    guest.kill()
+    assert ScriptedGuest(exit_stack, attachment, second_frontend).read_data() == NEW_DATA
+
+
+@pytest.mark.parametrize("program", ["renamed", "trixie", "trixie-backports"])
+def test_qemu_with_another_name_counts_as_a_vm(cluster, exit_stack, attachment, program):
+    if program == "renamed":
+        (cluster.directory / "emulator").symlink_to(shutil.which("qemu-system-x86_64"))
+    command = [cluster.directory / "emulator"] if program == "renamed" else unpack_qemu(program)
+    guest = ScriptedGuest(exit_stack, attachment, "nbd", *RENAME_OPTIONS, command=command)
+    with RawNbdClient(attachment) as client, pytest.raises(PermissionError):
+        client.write_data(0, OLD_DATA)
+    check_second_vm_does_not_start(exit_stack, attachment, command=command)
+    guest.write_data(0, NEW_DATA)
+
+
+def test_migrated_vm_hot_plugs_a_volume_only_after_its_user_has_unplugged_it(cluster, exit_stack, attachment):
+    cluster.create_volume("vol1", "1G")
+    other_attachment = attach_volume(cluster, "host0", name="vol1")
+    source = ScriptedGuest(exit_stack, other_attachment, "nbd")
+    migrated_guest = ScriptedGuest(exit_stack, other_attachment, "nbd", "-incoming", "defer")
+    source.migrate_to(migrated_guest, cluster.directory)
+    disk = {"driver": "nbd", "node-name": "second", "server": get_nbd_address(attachment)}
+    for user, next_user in [(source, migrated_guest), (migrated_guest, source)] * 5:
+        user.run_qmp("blockdev-add", **disk)
+        with pytest.raises(AssertionError, match="blockdev-add failed"):
+            next_user.run_qmp("blockdev-add", **disk)
+        user.run_qmp("blockdev-del", **{"node-name": "second"})
+
+
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+def test_vm_migrates_within_its_host_after_a_cancelled_attempt(cluster, exit_stack, attachment, frontend):
+    source = ScriptedGuest(exit_stack, attachment, "nbd")
+    cancelled_destination = ScriptedGuest(exit_stack, attachment, frontend, "-incoming", "defer")
+    source.write_data(0, OLD_DATA)
+    cancelled_destination.kill()
+    for _ in range(2):
+        destination = ScriptedGuest(exit_stack, attachment, "nbd", "-incoming", "defer")
+        restart_node(cluster, "host0")
+        source.write_data(0, OLD_DATA)
+        source.migrate_to(destination, cluster.directory)
+        destination.write_data(0, NEW_DATA)
+        source = destination
+    assert source.read_data() == NEW_DATA
+
+
+def test_saved_vm_is_restored_beside_its_stopped_source(cluster, exit_stack, attachment):
+    source = ScriptedGuest(exit_stack, attachment, "nbd")
+    source.write_data(0, OLD_DATA)
+    source.run_qmp("migrate", uri=f"exec:cat > {cluster.directory}/part && mv {cluster.directory}/part "
+                                  f"{cluster.directory}/saved")
+    wait_until((cluster.directory / "saved").exists, "the VM is saved")
+    guest = ScriptedGuest(exit_stack, attachment, "nbd", "-incoming", f"exec:cat {cluster.directory}/saved")
+    wait_until(lambda: guest.run_qmp("query-status")["running"], "the restored VM runs")
+    guest.write_data(0, NEW_DATA)
+    source.run_qmp("cont")
+    with pytest.raises(OSError, match="failed with status"):
+        source.write_data(0, OLD_DATA)
+    assert guest.read_data() == NEW_DATA
+
+
+def test_vm_writes_through_two_devices_of_one_volume(cluster, exit_stack, attachment):
+    guest = ScriptedGuest(
+        exit_stack, attachment, "vhost-user", "-device", "virtio-blk-pci,drive=second,addr=5,queue-size=128",
+        "-blockdev", "driver=nbd,node-name=second,reconnect-delay=86400,server.type=unix,"
+        f"server.path={get_nbd_address(attachment)['path']}")
+    disks = [guest, guest.start_second_driver()]
+    for _ in range(3):
+        disks[0].write_data(0, OLD_DATA)
+        disks[1].write_data(0, NEW_DATA)
+        assert disks[0].read_data() == NEW_DATA
+        disks.reverse()
+        restart_node(cluster, "host0")
+
+
+def test_hidden_terminated_vm_does_not_overwrite_its_successor(cluster, exit_stack, attachment):
+    # Without CAP_SYS_PTRACE, hidepid hides the processes that have more capabilities.
+    script = 'mount -t proc -o hidepid=2,gid=65534 proc /proc && exec "$@"'
+    prefix = ["unshare", "--mount", "sh", "-c", script, "sh", "setpriv", "--bounding-set=-sys_ptrace"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this user cannot mount /proc")
+
+    def start_daemon():
+        daemon = subprocess.Popen([*prefix, SIDEWINDER_EXECUTABLE, "host", "--config",
+                                   cluster.directory / "host0/host.toml"])
+        exit_stack.callback(daemon.wait)
+        exit_stack.callback(daemon.kill)
+        probe = ["nbdinfo", "--size", attachment["nbd_uri"]]
+        wait_until(lambda: subprocess.run(probe, capture_output=True).returncode == 0, "the daemon listens")
+        return daemon
+
+    cluster.run("cluster", "stop", "host0")
+    daemon = start_daemon()
+    old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    old_guest.write_data(0, bytes(BLOCK_SIZE))
+    daemon.kill()
+    daemon.wait()
+    start_daemon()
+    guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    old_guest.read_data()
+    cluster.run("volume", "limit", "vol0", "--iops", 10)
+    for slot in range(40):
+        old_guest.submit_request(slot, old_guest.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
+    time.sleep(0.3)  # QEMU reads its queue.
+    old_guest.process.send_signal(signal.SIGTERM)
+    try:
+        guest.write_data(39 * BLOCK_SIZE, NEW_DATA)
+    except OSError:
+        old_guest.process.wait(timeout=60)
+        guest.write_data(39 * BLOCK_SIZE, NEW_DATA)
+    old_guest.process.wait(timeout=60)
+    check_promise(guest.read_data(39 * BLOCK_SIZE) == NEW_DATA, "the VM has overwritten its successor's data")
