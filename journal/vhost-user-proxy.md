@@ -72,9 +72,20 @@ from the signal until a write of every guest had completed. Each release had thr
 | Proxy, with systemd's former `RestartSec` of 100 ms (two runs) | 0.42–0.51 s | 0.44–0.55 s |
 | Proxy | 0.27–0.33 s | 0.29–0.39 s |
 
-**The target of 0.3 s is missed narrowly** on these cores; the median is 0.31 s. The proxy's share is its retry interval of 10 ms. The old daemon takes 60–160 ms to exit, and the new one about 200 ms to start and to open 30 TLS connections.
+**That version narrowly missed the target of 0.3 s** on these cores; the median is 0.31 s. The proxy's share is its retry interval of 10 ms. The old daemon takes 60–160 ms to exit, and the new one about 200 ms to start and to open 30 TLS connections.
 Of the exit, 50–130 ms is the kernel's teardown of the [AIO context that signals interrupts](bug-blocking-eventfd-stalls-host.md): a process that has only such a context took that long to die, and 1 ms without one.
 Much touched guest memory [adds to the exit](bug-touched-memory-delays-restart.md).
+
+Two later changes met it. Each pair is 18 restarts per version with the same script, alternately, on three busy cores:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Signal interrupts through a small io_uring per thread | 0.31–0.46 s, median 0.36 s | 0.18–0.32 s, median 0.24 s |
+| Reserve the descriptor table before the first thread starts | 0.18–0.38 s, median 0.28 s | 0.16–0.30 s, median 0.22 s |
+
+A killed daemon now exits in about 10 ms. A signal took 0.7 µs through AIO, and takes 0.5 µs, or 1.3 µs if the thread's previous one was for another queue. A plain write takes 0.3 µs, but can block.
+A ring per queue would always take 0.5 µs, but rings count as locked memory, and a guest chooses its number of queues. The second cause showed as a gap of 120 ms in the log: the kernel waits for an RCU grace period
+at each doubling of a shared descriptor table. That is inferred from the gain, and was not traced.
 
 A stress run gave Linux guests with two queues four verified writers, under QEMU 7.2, 10.0 and 11.1. In 170 s they were paused 300 times and migrated 100 times between two hosts, whose daemons were
 killed or stopped 381 times at random. No request failed or returned wrong data, and no VM hung.
@@ -119,4 +130,5 @@ In the other order, QEMU may send the page before the mark is cleared, and it aw
 And an idle guest on a detached standby looks like a stopped source, whose requests must not run.
 
 **What held:** two disks with one proxy killed, an upgrade of the source during a migration, a replaced executable, a revoked VM beside its successor, descriptor limits, and twelve connections without a leaked descriptor or zombie.
+After the fixes, the stress run passed again with 92 migrations and 253 restarts.
 An upgrade of the destination's host during a migration leaves that QEMU blocked by the old keeper, before the VM runs.

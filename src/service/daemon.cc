@@ -1,12 +1,15 @@
 #include "service/daemon.h"
 
+#include <fcntl.h>
 #include <google/protobuf/stubs/logging.h>
 #include <grpc/support/log.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -24,6 +27,14 @@ sigset_t GetTerminationSignals() {
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
   return signals;
+}
+
+// Once a process has threads, each doubling of the table blocks them for an RCU grace period, about 30 ms.
+void ReserveDescriptorTable() {
+  constexpr int64_t kReservedDescriptorCount = 16384;
+  const auto last_descriptor =
+      static_cast<int>(std::min<int64_t>(kReservedDescriptorCount, sysconf(_SC_OPEN_MAX)) - 1);
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
 }
 
 void StartLogging(const NodeConfig& config) {
@@ -46,8 +57,9 @@ absl::StatusOr<RpcTransport> InitializeDaemon(NodeConfig& config) {
   const sigset_t signals = GetTerminationSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
-  StartLogging(config);
   SW_RETURN_IF_ERROR(RaiseOpenFileLimit());
+  ReserveDescriptorTable();
+  StartLogging(config);
   RpcTransport transport(config.tls);
   config.tls = transport.GetValidTlsFiles();
   return transport;
