@@ -137,7 +137,7 @@ def test_controller_starts_while_it_reaches_one_etcd_member(start_written_cluste
     cluster.run("cluster", "stop", "controller0")
     cluster.run("cluster", "partition", "controller0", "etcd0,etcd1")
     cluster.run("cluster", "start", "controller0")
-    assert cluster.get_volume("vol0")["refreshed"]
+    wait_until(lambda: cluster.get_volume("vol0")["refreshed"], "the watch has reached etcd", timeout=10)
 
 
 def test_controller_starts_with_one_of_two_endpoints_that_etcd_does_not_advertise(start_written_cluster):
@@ -147,7 +147,7 @@ def test_controller_starts_with_one_of_two_endpoints_that_etcd_does_not_advertis
     aliases = [re.sub(r"^([0-9.]+)", r"[::ffff:\1]", endpoint) for endpoint in endpoints]
     set_setting(cluster, "controller0", "etcd_endpoints", aliases)
     cluster.run("cluster", "start", "controller0")
-    assert cluster.get_volume("vol0")["refreshed"]
+    wait_until(lambda: cluster.get_volume("vol0")["refreshed"], "the watch has reached etcd", timeout=10)
 
 
 def test_running_controller_refuses_the_etcd_data_of_another_cluster(start_written_cluster):
