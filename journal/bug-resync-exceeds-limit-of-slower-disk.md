@@ -10,7 +10,7 @@
 
 A budget of busy time was rejected on paper: a token bucket refills during the pauses, so it answers at full speed until the traffic has its whole rate.
 
-**Cost.** On a disk without an allowance, the result is about 40% of the bandwidth, and a resync takes about 6% instead of 19%. It also starts up to 1.1 s later at each server. `disk_bandwidth` avoids both. [A later change](host-link-limit.md#a-disk-of-unknown-bandwidth) raised the 6% to 15%.
+**Cost.** On a disk without an allowance, the result is about 40% of the bandwidth, and a resync takes about 6% instead of 19%. It also starts up to 1.1 s later at each server. `disk_bandwidth` avoids both. [A change that raised the 6% to 15%](host-link-limit.md#a-disk-of-unknown-bandwidth) was reverted, since it weakened the limit.
 
 **Limit.** No check within 20% can see past a longer allowance or a cache, since the device answers exactly like a faster one. Saturation still reveals those within 2 s, as it does a disk that slows down between checks.
 

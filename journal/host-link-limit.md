@@ -27,8 +27,14 @@ may grant in advance, which is 41% of the truth on a disk without such a throttl
 A longer check cannot help. To stay within 20% of any disk that it has not yet ruled out, a check may last 100 ms, and then proves 50%. Even 80 ms broke the limit in the simulator, at 20.6%, since
 the last writes overshoot. So 15% needs an assumption.
 
-A throttle that spends its allowance answers fast and then slowly. The check now compares its two halves. If the second has at least 80% of the rate of the first, the mean rate counts, and otherwise the old
-formula does. The rebuild gets 15%. The rest is lost to pacing, the store's overhead and two seconds of pause around each check.
+A throttle that spends its allowance answers fast and then slowly. So we made the check compare its two halves. If the second had at least 80% of the rate of the first, the mean rate counted, and otherwise the
+formula above did. The rebuild got 15%. The rest was lost to pacing, the store's overhead and two seconds of pause around each check.
 
-**Cost.** An allowance of 100 ms outlasts the check if the throttle permits over about 40% of the device's own speed. Such a disk now looks like an unthrottled one, and a resync can take up to 45% of it. The old
-formula covered that case, at the price of 6% on every other disk. A disk that slows down between two checks also exceeds the limit sooner: by any slowdown over 7%, where it took half.
+| Check | Rebuild on an unthrottled disk | Behind an allowance of 100 ms, if the throttle permits over 40% of the device's speed | Slowdown between two checks that breaks the limit |
+| --- | --- | --- | --- |
+| **Always assume an allowance** | 6.5% | At most 20% | Over 50% |
+| Take a steady rate as the bandwidth | 15% | Up to 45% | Over 7% |
+
+**We shipped the second row, and reverted it.** The 20% is a promise, and the 15% only a target, which is therefore missed. There was an earlier warning: `SaturationByResyncRevealsTheBandwidth` had
+to be changed to pass. It and `DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit` are restored, and the change is in [experiments/steady_bandwidth_check](../experiments/steady_bandwidth_check/README.md).
+The 15% should come from one model of the device that guests' traffic also informs, and not from a bolder reading of a 70 ms sample. Until then, `disk_bandwidth` gives a rebuild 18%.

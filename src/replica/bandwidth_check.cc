@@ -6,8 +6,6 @@ namespace {
 constexpr Duration kWriteDuration = 70ms;
 // A throttle admits this much of its rate at once.
 constexpr Duration kBurstAllowance = 100ms;
-// A throttle that spends its allowance in the first half of a check is slower than this in the second half.
-constexpr double kMinSteadyRateRatio = 0.8;
 constexpr int kMaxCheckWriteCount = 4;
 // So few writes cannot saturate a device with a longer latency.
 constexpr Duration kMaxCheckedLatency = 5ms;
@@ -54,11 +52,9 @@ void BandwidthCheck::HandleWriteResult(MonotonicTime send_time, const absl::Stat
   if (!status.ok()) return Finish(std::nullopt);
   const int max_count = std::min(outstanding_count_ + 1, kMaxCheckWriteCount);
   --outstanding_count_;
-  const Sample sample{GetDeviceByteCount() - initial_byte_count_, loop_.GetTime() - start_time_};
-  if (first_half_.duration < kWriteDuration / 2) first_half_ = sample;
   const MonotonicTime expected_end_time = loop_.GetTime() + (loop_.GetTime() - send_time);
   while (outstanding_count_ < max_count && expected_end_time < start_time_ + kWriteDuration) SendWrite();
-  if (outstanding_count_ == 0) Finish(GetShownBandwidth(sample));
+  if (outstanding_count_ == 0) Finish(GetShownBandwidth());
 }
 
 void BandwidthCheck::Finish(std::optional<uint64_t> bandwidth) {
@@ -67,13 +63,9 @@ void BandwidthCheck::Finish(std::optional<uint64_t> bandwidth) {
   callback_(bandwidth);
 }
 
-uint64_t BandwidthCheck::GetShownBandwidth(const Sample& total) const {
-  const Sample second_half{total.byte_count - first_half_.byte_count, total.duration - first_half_.duration};
-  const auto get_rate = [](const Sample& sample) { return sample.byte_count / ToSeconds(sample.duration); };
-  if (second_half.duration >= kWriteDuration / 4 &&
-      get_rate(second_half) >= kMinSteadyRateRatio * get_rate(first_half_))
-    return get_rate(total);
-  return get_rate({total.byte_count, total.duration + kBurstAllowance});
+uint64_t BandwidthCheck::GetShownBandwidth() const {
+  return (GetDeviceByteCount() - initial_byte_count_) /
+         ToSeconds(loop_.GetTime() - start_time_ + kBurstAllowance);
 }
 
 }  // namespace sidewinder

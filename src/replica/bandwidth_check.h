@@ -6,8 +6,8 @@
 
 namespace sidewinder {
 
-// Measures a device's current bandwidth, by durable writes to an unused area. If their rate falls, it
-// discounts a throttle's allowance. They take less than a fifth of what the device can serve in a second. See
+// Measures a lower bound of a device's current bandwidth, by durable writes to an unused area. They take less
+// than a fifth of what the device can serve in a second. See
 // journal/bug-resync-exceeds-limit-of-slower-disk.md.
 class BandwidthCheck {
  public:
@@ -20,17 +20,12 @@ class BandwidthCheck {
   BandwidthCheck(EventLoop& loop, MonitoredDisk& disk, ByteRange probe_area, Callback callback);
 
  private:
-  struct Sample {
-    uint64_t byte_count = 0;
-    Duration duration{};
-  };
-
   uint64_t GetDeviceByteCount() const;
   void MeasureLatency(int attempt_count);
   void SendWrite();
   void HandleWriteResult(MonotonicTime send_time, const absl::Status& status);
   void Finish(std::optional<uint64_t> bandwidth);
-  uint64_t GetShownBandwidth(const Sample& total) const;
+  uint64_t GetShownBandwidth() const;
 
   EventLoop& loop_;
   MonitoredDisk& disk_;
@@ -39,7 +34,6 @@ class BandwidthCheck {
   Callback callback_;
   MonotonicTime start_time_;
   uint64_t initial_byte_count_ = 0;
-  Sample first_half_;
   int outstanding_count_ = 0;
   Timer timeout_timer_;
   CallbackScope scope_;

@@ -52,9 +52,6 @@ class BackgroundLoad {
     return (server.group().background_budget().GetTotalCost() - initial_bytes) / ToSeconds(duration) / kLimit;
   }
 
-  // Later windows count only later bytes.
-  void ClearWindows() { request_window_ = device_window_ = {}; }
-
   // The mean rate of the requests' data in the last run, as a fraction of kLimit.
   double payload_fraction() const { return payload_fraction_; }
   uint64_t request_bytes() const { return request_bytes_; }
@@ -97,7 +94,7 @@ TEST(BackgroundLimiterTest, DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit) {
       ASSERT_LE(window.AddBytes(server.scheduler.GetTime(), byte_count - previous_count), kLimit)
           << time / 1ms;
     }
-    EXPECT_GT(server.service(0).GetReport().resync_bytes_total(), 40 * kLimit * 7 / 10);
+    EXPECT_GT(server.service(0).GetReport().resync_bytes_total(), 40 * kLimit / 4);
   }
 }
 
@@ -195,8 +192,7 @@ TEST(BackgroundLimiterTest, OperatorRaisesTheLimit) {
 TEST(BackgroundLimiterTest, SaturationByResyncRevealsTheBandwidth) {
   BackgroundLoad load(1, 0, 0, {64 * kKiB});
   ASSERT_GT(load.server.group().GetServerBandwidth(), 10 * kBandwidth);
-  load.RunFor(1200ms, UINT64_MAX);  // The disk slows down after its bandwidth check.
-  load.ClearWindows();
+  load.server.scheduler.RunFor(1200ms);  // The disk slows down after its bandwidth check.
   load.server.fault_disk().SetFault(LimitFault{.bytes_per_second = kBandwidth});
   load.RunFor(3s, 2 * kBandwidth);  // The next window starts 2 s after the saturation.
   EXPECT_GT(load.RunFor(10s), 0.85);
