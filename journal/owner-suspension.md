@@ -34,7 +34,7 @@ The owner's old mirror meets a higher fence and stops. It holds its guests' requ
 could raise the sequences by which a host revokes former clients; the resumption keeps them. A client that does not reconnect loses its connection, as it does at a restart of the daemon.
 
 A restore of etcd can bring back a suspension that a takeover has ended, and the resumed host would then admit clients that another guest has replaced. A suspension therefore counts only while its host is the volume's only guest host, which a restore
-recovers from the servers' grants. The reverse case is open: after a restore from before the suspension, the volume looks detached, and needs an attach.
+recovers from the servers' grants. The grants also name a suspension that the snapshot lacks. In plaintext there are none, so the volume then looks detached, and needs an attach.
 
 A server that dies between the suspension and the repair's first record leaves the volume waiting for it, although the owner's state file might have sufficed. That window is one attach long.
 
@@ -42,3 +42,16 @@ A server that dies between the suspension and the repair's first record leaves t
 
 `owner_suspension_model_test` searches 10.5 million states with up to three replicas, and finds its four planted bugs. Its first counterexample was the model's own: it counted a superseded mirror, connected to an ejected
 replica, as a serving owner. The simulator could not close a connection across a partition, so a host that was cut off was never suspended there; connections can now expire.
+
+## What an independent model tester found
+
+No write was lost and no read was stale, with QEMUs on both front ends: through a firewall's partition that outlasted keepalive and healed in three orders, a pause of 75 s, a return during the rebuild with and without
+state files, takeovers, a detach and a new volume of the same name, and four stages of an upgrade from 2.0.1. Servers of 2.0.1 report no abandoned replica, so their volumes wait as before.
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| None of six volumes was suspended within 90 s of the partition | Keepalive covers only a connection without unacknowledged data. Linux retransmits a server's last reply for about 15 minutes. The simulator's connections expire on request. | `TCP_USER_TIMEOUT` of 60 s on accepted connections. All six are suspended within 74 s. A paused daemon whose receive buffer is full now loses that connection too, and reconnects. |
+| A resize was confirmed, and the returning daemon offered the old size | The check of the owner's size asked `owner_host`. | It asks `GetGuestHost`, so the resize is refused. |
+| A restore of etcd from before a suspension took the disks from running VMs, and one from during it undid a later detach | Only etcd knew of the suspension. | Grants carry it with the guest hosts, and the detach of a suspended owner issues a new grant. |
+
+The timeout seemed to fail at first, for the two busy volumes. The test's firewall dropped packets in the output hook, which the sender sees as local congestion, and not as loss. The figures are from drops in the input hook.

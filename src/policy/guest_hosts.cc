@@ -1,5 +1,6 @@
 #include "policy/guest_hosts.h"
 
+#include "policy/owner_suspension.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -115,6 +116,7 @@ void AddGuestHostsToGrant(const pb::VolumeRecord& volume, pb::AccessGrant& grant
     stored.set_host_hash(GetHostHash(entry));
     stored.set_min_client_sequence(entry.min_client_sequence());
     stored.set_return_sequence(entry.return_sequence());
+    stored.set_is_suspended(!GetSuspendedHost(volume).empty());
   }
 }
 

@@ -32,8 +32,8 @@ bool IsOwnerAbsent(const pb::VolumeRecord& volume, const Topology& topology) {
 
 }  // namespace
 
-// A restore of etcd can bring back a suspension that a takeover has ended. The restored `guest_hosts` show
-// that.
+// Without grants, a restore of etcd can bring back a suspension that a takeover has ended. It then replaces
+// `guest_hosts`.
 std::string GetSuspendedHost(const pb::VolumeRecord& volume) {
   const std::string& host = volume.suspended_host();
   if (host.empty() || HasActiveGuestHost(volume) || volume.guest_hosts_size() != 1) return "";

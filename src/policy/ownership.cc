@@ -22,6 +22,8 @@ absl::Status CheckAttach(const pb::VolumeRecord& volume, const std::string& host
     return refuse(fmt::format("is already attached to {}; detach it first, or use --takeover", holder));
   }
   if (kind != AttachKind::kStandby) return absl::OkStatus();
+  if (!has_guest && !holder.empty())
+    return refuse(fmt::format("is attached to {}, which is down; use --takeover", holder));
   if (!has_guest || volume.transition() == pb::VolumeRecord::DETACH) {
     return refuse("is not attached, so it cannot have a standby");
   }
@@ -159,7 +161,10 @@ std::vector<std::string> ApplyDetachRequest(pb::VolumeRecord& volume, const std:
   if (WasRequestApplied(volume, request_id)) return detached_hosts;
   const std::string suspended_host = GetSuspendedHost(volume);
   if (host.empty() || host == volume.suspended_host()) {
-    if (!suspended_host.empty()) detached_hosts.push_back(suspended_host);
+    if (!suspended_host.empty()) {
+      detached_hosts.push_back(suspended_host);
+      RaiseAssignmentSequence(volume, unix_milliseconds);  // So that the servers store the grant without it.
+    }
     volume.clear_suspended_host();
   }
   if (volume.is_repair()) return detached_hosts;

@@ -55,11 +55,15 @@ void AdoptClientSequences(pb::VolumeRecord& volume, const FoundVolume& found) {
 
 // Call before the generation and the assignments are adopted. Without a grant that lists the hosts, as in
 // plaintext, any host's guest may have written in a later generation.
-void AdoptGrantedGuestHosts(pb::VolumeRecord& volume, const FoundVolume& found) {
+void AdoptGrantedGuestHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topology& topology) {
   const pb::StoredGrant& grant = found.latest_grant;
   if (grant.generation() >= std::max(volume.generation(), found.highest_generation) &&
       !grant.guest_hosts().empty()) {
-    if (grant.assignment_sequence() > volume.assignment_sequence()) AdoptGuestHosts(volume, grant);
+    if (grant.assignment_sequence() <= volume.assignment_sequence()) return;
+    AdoptGuestHosts(volume, grant);
+    const pb::StoredGuestHost& entry = grant.guest_hosts(0);
+    volume.set_suspended_host(
+        entry.is_suspended() ? FindHostByHash(entry.host_hash(), volume, topology).value_or("") : "");
   } else if (found.highest_generation > volume.generation()) {
     AdoptGuestHosts(volume, {});
   }
@@ -116,7 +120,7 @@ void RemoveUnprovenAttachments(const pb::VolumeRecord& volume, FoundVolume& foun
 
 bool AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topology& topology,
                 const std::set<std::string>& listed_hosts) {
-  AdoptGrantedGuestHosts(volume, found);
+  AdoptGrantedGuestHosts(volume, found, topology);
   if (found.highest_generation > volume.generation()) {
     volume.set_generation(found.highest_generation);
     volume.clear_session();

@@ -18,6 +18,7 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
+constexpr int kPeerTimeoutSeconds = kKeepaliveIdleSeconds + kKeepaliveProbeCount * kKeepaliveIntervalSeconds;
 // BBR paces large writes with timers, which slow the sending thread; see journal/data-path.md. Every kernel
 // lets every user select Reno. A route's `congctl lock` overrides this.
 constexpr std::string_view kCongestionControl = "reno";
@@ -96,6 +97,8 @@ absl::StatusOr<FileDescriptor> ListenOnTcpAddress(const std::string& address) {
   SocketAddress& local_address = addresses.front();
   SW_ASSIGN_OR_RETURN(FileDescriptor socket, CreateTcpSocket(local_address));
   SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  // Keepalive covers only idle connections. Linux would retransmit a reply to a dead peer for 15 minutes.
+  SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kPeerTimeoutSeconds * 1000);
   const auto bind_socket = [&] { return bind(socket.get(), local_address.get(), local_address.length); };
   if (RetryWhileInUse(EADDRINUSE, bind_socket) != 0 || listen(socket.get(), SOMAXCONN) != 0)
     return CreateSocketError("cannot listen on address=" + address, errno);

@@ -4,6 +4,7 @@ import pytest
 
 from control_helpers import list_check_codes, list_events, list_replica_servers
 from harness import CommandError, wait_until
+from restore_helpers import restore_etcd, save_snapshot, wait_for_recovery
 from scripted_clients import ScriptedGuest, attach_volume
 
 OLD_DATA = b"o" * 4096
@@ -49,6 +50,8 @@ def test_suspended_volume_stays_attached_for_commands(cluster):
     assert (volume["host"], volume["state"]) == ("host0", "stalled")
     assert "HOST_DOWN" in list_check_codes(cluster)
     for arguments, cause in [(["volume", "attach", "vol0", "--host", "host1"], "already attached to host0"),
+                             (["volume", "attach", "vol0", "--host", "host1", "--standby"], "which is down"),
+                             (["volume", "resize", "vol0", "--size", "2G"], "host host0 does not answer"),
                              (["volume", "delete", "vol0", "--yes"], "is attached to host0"),
                              (["volume", "detach", "vol0"], "use --force"),
                              (["host", "remove", "host0"], "holds 1 volumes")]:
@@ -57,3 +60,29 @@ def test_suspended_volume_stays_attached_for_commands(cluster):
     cluster.run("server", "ok-to-stop", "server0")
     cluster.run("volume", "detach", "vol0", "--force")
     cluster.run("volume", "delete", "vol0", "--yes")
+
+
+def test_restore_of_etcd_keeps_a_later_suspension(cluster, exit_stack):
+    guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user")
+    guest.write_data(0, OLD_DATA)
+    save_snapshot(cluster)
+    cluster.run("cluster", "kill", "host0")
+    guest.submit_request(1, guest.WRITE, 4096, data=NEW_DATA)
+    wait_for_suspension(cluster)
+    restore_etcd(cluster)
+    wait_for_recovery(cluster)
+    assert cluster.get_volume("vol0")["host"] == "host0"
+    cluster.run("cluster", "start", "host0")
+    guest.wait_for_request(1)
+    assert (guest.read_data(0), guest.read_data(4096)) == (OLD_DATA, NEW_DATA)
+
+
+def test_restore_of_etcd_keeps_a_later_detach(cluster):
+    cluster.attach_volume("vol0")
+    cluster.run("cluster", "kill", "host0")
+    wait_for_suspension(cluster)
+    save_snapshot(cluster)
+    cluster.run("volume", "detach", "vol0", "--force")
+    restore_etcd(cluster)
+    wait_for_recovery(cluster)
+    assert not cluster.get_volume("vol0")["host"]

@@ -167,9 +167,10 @@ absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
       pb::VolumeRecord volume,
       context.store.UpdateVolume(original.layout(),
                                  std::bind_front(RecordDetach, context, request, std::ref(removed_standby))));
+  if (!removed_standby.empty() || GetSuspendedHost(original) != GetSuspendedHost(volume))
+    SendGrants(context, volume);
   if (volume.is_repair()) return DescribeUpdatedVolume(context, volume);
   if (!removed_standby.empty()) {
-    SendGrants(context, volume);
     // A standby holds no state, so if this call is lost, its next heartbeat is soon enough.
     context.nodes
         .RemoveAssignment(removed_standby, volume.layout().volume_id(), volume.assignment_sequence(), 1s)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "policy/owner_suspension.h"
 
 namespace sidewinder {
 namespace {
@@ -44,8 +45,9 @@ bool WaitForPeerSize(const ControllerContext& context, const pb::VolumeRecord& v
 
 absl::Status CheckHostSizes(const ControllerContext& context, const pb::VolumeRecord& volume,
                             uint64_t min_size_bytes) {
-  if (volume.owner_host().empty() || volume.is_repair()) return absl::OkStatus();
-  const auto owner = GetSizedAttachment(context, volume, volume.owner_host(), min_size_bytes);
+  const std::string host = GetGuestHost(volume);
+  if (host.empty()) return absl::OkStatus();
+  const auto owner = GetSizedAttachment(context, volume, host, min_size_bytes);
   if (!owner.ok()) {
     return absl::UnavailableError(fmt::format("{}; start it, or detach the volume with --force",
                                               std::string(owner.status().message())));
