@@ -92,9 +92,12 @@ def test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down(clus
     check_promise(measure_wait(lambda: destination.wait_for_request(0, timeout=20)) < 20, "the write hangs")
 
 
-def test_paused_destination_resumes_after_its_source_replays(cluster, exit_stack, attachments, source):
+@pytest.mark.parametrize("kills_proxy", [
+    False, pytest.param(True, marks=known_bug("a stopped source's replay opens a log that is never read"))])
+def test_paused_destination_resumes_after_its_source_replays(cluster, exit_stack, attachments, source,
+                                                             kills_proxy):
     destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer", "-S")
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster) if kills_proxy else cluster.run("cluster", "stop", "host0")
     source.submit_request(0, source.READ, 0, len(NEW_DATA))
     source.migrate_to(destination, cluster.directory)
     cluster.run("cluster", "start", "host0")
