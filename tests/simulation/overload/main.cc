@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "tests/simulation/overload/burst_case.h"
+#include "tests/simulation/overload/saturation_cases.h"
 #include "tests/simulation/world/trace.h"
 
 namespace sidewinder {
@@ -49,6 +50,28 @@ std::vector<OverloadCase> ListCases(const Matrix& matrix) {
   return cases;
 }
 
+struct SaturationRun {
+  std::string case_name;
+  uint64_t seed;
+};
+
+// The name "all" stands for every case.
+std::vector<SaturationRun> ListSaturationRuns(const std::vector<std::string>& case_names, uint64_t first_seed,
+                                              int seed_count) {
+  std::vector<SaturationRun> runs;
+  for (const auto& [name, run_case] : GetSaturationCases()) {
+    if (std::ranges::count(case_names, name) + std::ranges::count(case_names, "all") == 0) continue;
+    for (int index = 0; index < seed_count; ++index) runs.push_back({name, first_seed + index});
+  }
+  return runs;
+}
+
+OverloadResult RunSaturationCase(const SaturationRun& run) {
+  OverloadResult result = GetSaturationCases().at(run.case_name)(run.seed);
+  result.description.insert(0, fmt::format("{} seed={} ", run.case_name, run.seed));
+  return result;
+}
+
 template <typename Case>
 int RunCases(const std::vector<Case>& cases, OverloadResult (*run_case)(const Case&), int thread_count) {
   ConfigureTrace(spdlog::level::off);
@@ -79,6 +102,8 @@ int main(int argc, char** argv) {
   sidewinder::Matrix matrix;
   int thread_count = 1;
   bool is_burst = false;
+  std::vector<std::string> saturation_names;
+  int seed_count = 1;
   CLI::App app("Checks the overload targets in virtual time.");
   app.option_defaults()->delimiter(',');
   app.add_option("--bottlenecks", matrix.bottlenecks)->check(CLI::IsMember(matrix.bottlenecks));
@@ -97,9 +122,17 @@ int main(int argc, char** argv) {
     matrix.base.burst_allowance = std::chrono::milliseconds(count);
   });
   app.add_flag("--burst", is_burst, "Run the grid of slow disks without a throughput limit instead");
+  CLI::Option* saturation_option =
+      app.add_option("--saturation", saturation_names, "Run these cases of nearly full hardware instead")
+          ->check(CLI::IsMember(sidewinder::GetSaturationCases()) | CLI::IsMember({"all"}));
+  app.add_option("--seed-count", seed_count)->check(CLI::PositiveNumber)->needs(saturation_option);
   app.add_option("--seed", matrix.base.seed);
   app.add_option("--threads", thread_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
+  if (!saturation_names.empty())
+    return sidewinder::RunCases(
+        sidewinder::ListSaturationRuns(saturation_names, matrix.base.seed, seed_count),
+        sidewinder::RunSaturationCase, thread_count);
   if (is_burst)
     return sidewinder::RunCases(sidewinder::ListBurstCases(matrix.base.seed), sidewinder::RunBurstCase,
                                 thread_count);

@@ -48,4 +48,10 @@ Duration QueuedLoad::GetWaitQuantile(double quantile) {
   return waits_[quantile * (waits_.size() - 1)];
 }
 
+Duration QueuedLoad::GetLongestWait() {
+  // Requests are submitted in the order of their due times.
+  const Duration oldest_age = requests_.empty() ? 0s : scheduler_.GetTime() - requests_.front().first;
+  return waits_.empty() ? oldest_age : std::max(oldest_age, GetWaitQuantile(1));
+}
+
 }  // namespace sidewinder

@@ -29,6 +29,8 @@ class QueuedLoad {
   size_t max_backlog() const { return max_backlog_; }
   size_t GetFinishedCount() const { return waits_.size(); }
   Duration GetWaitQuantile(double quantile);
+  // Includes the waits so far of unfinished requests.
+  Duration GetLongestWait();
 
  private:
   void SubmitRequest(MonotonicTime due_time);

@@ -20,10 +20,7 @@ bool Scheduler::RunNextEvent(MonotonicTime deadline) {
     Slot* slot = FindSlot(event.id);
     if (slot == nullptr) continue;
     time_ = event.time;
-    if (slot->loop != nullptr && slot->loop->is_paused_) {
-      slot->loop->deferred_event_ids_.push_back(event.id);
-      continue;
-    }
+    if (slot->loop != nullptr && slot->loop->TryDeferEvent(event.id)) continue;
     if (slot->loop != nullptr && !slot->loop->TryStartEvent()) {
       events_.push({slot->loop->busy_end_time_, event.order, event.id});
       continue;
@@ -107,23 +104,56 @@ void SimulatedLoop::ScheduleIo(Duration delay, Task task) {
   scheduler_.AddEvent(this, GetTime() + delay, Scheduler::Phase::kIo, std::move(task));
 }
 
+void SimulatedLoop::SetCpu(std::shared_ptr<SimulatedCpu> cpu) {
+  cpu_ = std::move(cpu);
+  thread_ = std::make_shared<SimulatedCpu::Thread>();
+  thread_->start_iteration = [this] {
+    iteration_time_ = GetTime();
+    ChargeCpuTime(cpu_cost_.per_iteration);
+    EnqueueDeferredEvents();
+  };
+  iteration_time_ = {};
+}
+
+bool SimulatedLoop::TryDeferEvent(Scheduler::EventId event_id) {
+  if (!is_paused_ && (cpu_ == nullptr || GetTime() == iteration_time_)) return false;
+  deferred_event_ids_.push_back(event_id);
+  if (!is_paused_) cpu_->WakeThread(thread_);
+  return true;
+}
+
+void SimulatedLoop::ChargeCpuTime(Duration cpu_time) {
+  charged_cpu_time_ += cpu_time;
+  if (thread_ != nullptr) {
+    thread_->remaining_time += cpu_time;
+  } else {
+    busy_end_time_ += cpu_time;
+  }
+}
+
 bool SimulatedLoop::TryStartEvent() {
   if (GetTime() != iteration_time_) {
     if (GetTime() < busy_end_time_) return false;
     iteration_time_ = GetTime();
-    busy_end_time_ = iteration_time_ + cpu_cost_.per_iteration;
+    busy_end_time_ = iteration_time_;
+    ChargeCpuTime(cpu_cost_.per_iteration);
   }
-  busy_end_time_ += cpu_cost_.per_event;
+  ChargeCpuTime(cpu_cost_.per_event);
   return true;
 }
 
 void SimulatedLoop::Resume() {
   is_paused_ = false;
+  EnqueueDeferredEvents();
+}
+
+void SimulatedLoop::EnqueueDeferredEvents() {
   for (const Scheduler::EventId event_id : std::exchange(deferred_event_ids_, {}))
     scheduler_.EnqueueEvent(event_id, GetTime());
 }
 
 void SimulatedLoop::Crash() {
+  if (thread_ != nullptr) thread_->start_iteration = nullptr;
   if (!std::exchange(has_crashed_, true)) scheduler_.DropTasks(this);
 }
 

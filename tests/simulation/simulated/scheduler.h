@@ -6,6 +6,7 @@
 #include "absl/functional/function_ref.h"
 #include "base/event_loop.h"
 #include "tests/simulation/simulated/random.h"
+#include "tests/simulation/simulated/simulated_cpu.h"
 
 namespace sidewinder {
 
@@ -81,7 +82,8 @@ class Scheduler {
 struct CpuCost {
   Duration per_iteration{};
   Duration per_event{};
-  Duration per_kibibyte{};  // Sent or received.
+  Duration per_kibibyte{};       // Sent or received.
+  Duration per_guest_request{};  // A front end's admission.
 };
 
 // The event loop of one simulated process. To restart a process, call Crash, destroy its objects and then
@@ -111,7 +113,11 @@ class SimulatedLoop final : public EventLoop {
   bool IsPaused() const { return is_paused_; }
 
   void SetCpuCost(const CpuCost& cost) { cpu_cost_ = cost; }
-  void ChargeTransfer(size_t byte_count) { busy_end_time_ += cpu_cost_.per_kibibyte * byte_count / kKiB; }
+  // Each iteration then waits for a core of `cpu`. By default the loop has a core of its own. Call it once.
+  void SetCpu(std::shared_ptr<SimulatedCpu> cpu);
+  void ChargeTransfer(size_t byte_count) { ChargeCpuTime(cpu_cost_.per_kibibyte * byte_count / kKiB); }
+  void ChargeGuestRequest() { ChargeCpuTime(cpu_cost_.per_guest_request); }
+  Duration charged_cpu_time() const { return charged_cpu_time_; }
 
   // Drops every pending and future task.
   void Crash();
@@ -121,11 +127,18 @@ class SimulatedLoop final : public EventLoop {
  private:
   friend class Scheduler;
 
+  // Returns true if the loop is paused or waits for cpu_. It then enqueues the event again later.
+  bool TryDeferEvent(Scheduler::EventId event_id);
+  void EnqueueDeferredEvents();
   // Charges an event, or returns false if it has to wait until busy_end_time_.
   bool TryStartEvent();
+  void ChargeCpuTime(Duration cpu_time);
 
   Scheduler& scheduler_;
   CpuCost cpu_cost_;
+  std::shared_ptr<SimulatedCpu> cpu_;
+  std::shared_ptr<SimulatedCpu::Thread> thread_;  // Set together with cpu_.
+  Duration charged_cpu_time_{};
   MonotonicTime iteration_time_;
   MonotonicTime busy_end_time_;
   Duration peak_send_delay_{};

@@ -47,6 +47,7 @@ std::shared_ptr<const GuestRequest> Guest::SubmitRequest(SimulatedAttachment& at
 void Guest::DeliverRequest(RequestId request_id) {
   if (!requests_.contains(request_id)) return;
   const GuestRequest& request = *requests_.at(request_id);
+  request.attachment->host().loop().ChargeGuestRequest();
   BlockDevice& device = request.attachment->device();
   const auto finish_write = [this, request_id](const absl::Status& status) {
     FinishRequest(request_id, status);

@@ -68,6 +68,7 @@ class ObservingConnection final : public Connection, private Connection::Receive
  private:
   void HandleBytes(std::span<const uint8_t> bytes) override {
     request_parser_.ParseBytes(bytes, [this](const FrameHeader& request, const std::string& payload) {
+      if (observers_.handle_request) observers_.handle_request(request);
       if (request.type == FrameType::kOpen) open_request_.ParseFromString(payload);
       if (request.type == FrameType::kStoreRecord) requests_[request.request_id].ParseFromString(payload);
     });

@@ -57,7 +57,8 @@ void SimulatedServer::CreateProcess() {
     const uint32_t disk_index = group_->FindDiskIndex(disk_id).value_or(0);
     connection = ObserveReplies(std::move(connection),
                                 {std::bind_front(&SimulatedServer::RecordAcknowledgement, this, disk_index),
-                                 std::bind_front(&SimulatedServer::RecordDataReply, this, disk_index)});
+                                 std::bind_front(&SimulatedServer::RecordDataReply, this, disk_index),
+                                 world_.config().observe_request});
     disks_[disk_index].service->AcceptConnection(
         disk_id, std::move(connection),
         world_.config().uses_grants ? std::make_unique<TrustedPeer>() : nullptr);
@@ -124,7 +125,10 @@ void SimulatedServer::CheckConfirmationDeadline() {
 void SimulatedServer::MountDisk(uint32_t disk_index) {
   world_.impairments().SetImpaired(MakeDiskSubject(name(), disk_index), "unmounted", true);
   SimulatedDiskOptions options = world_.config().disk;
-  options.observe_operation = std::bind_front(&SimulatedServer::CheckBackgroundLimit, this);
+  options.observe_operation = [this](const SimulatedDiskOperation& operation) {
+    CheckBackgroundLimit(operation);
+    if (const auto& observe_operation = world_.config().disk.observe_operation) observe_operation(operation);
+  };
   OpenDisk& disk = disks_[disk_index];
   auto device = std::make_unique<SimulatedDisk>(loop(), media_[disk_index], options);
   disk.device = device.get();

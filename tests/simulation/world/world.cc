@@ -76,7 +76,9 @@ pb::VolumeLayout World::MakeInitialLayout(VolumeId volume_id) {
   layout.set_volume_id(volume_id);
   layout.set_name(fmt::format("vol{}", volume_id));
   layout.set_size_bytes(config_.volume_size);
-  for (const uint64_t server_index : {volume_id - 1, volume_id}) {
+  std::array<uint64_t, 2> server_indexes{volume_id - 1, volume_id};
+  if (config_.has_common_server) server_indexes = {0, 1 + (volume_id - 1) % (servers_.size() - 1)};
+  for (const uint64_t server_index : server_indexes) {
     const SimulatedServer& server = servers_[server_index % servers_.size()];
     pb::ReplicaLocation& replica = *layout.add_replicas();
     replica.set_replica_id(scheduler_.random().DrawBits());

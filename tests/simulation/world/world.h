@@ -19,7 +19,7 @@ namespace sidewinder {
 // against.
 //
 // It starts with healthy volumes. Volume i, from 1, has the id i, is attached to host i - 1, and has replicas
-// on servers i - 1 and i, modulo the node counts.
+// on servers i - 1 and i, modulo the node counts, unless `has_common_server` is set.
 class World {
  public:
   explicit World(const WorldConfig& config);

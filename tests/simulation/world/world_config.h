@@ -2,6 +2,7 @@
 
 #include "mirror/mirror_config.h"
 #include "policy/control_policy.h"
+#include "protocol/messages.h"
 #include "replica/replica_config.h"
 #include "tests/simulation/simulated/simulated_disk.h"
 #include "tests/simulation/simulated/simulated_network.h"
@@ -16,11 +17,14 @@ struct WorldConfig {
   int host_count = 2;
   int controller_count = 1;
   int volume_count = 1;
+  bool has_common_server = false;  // server0 holds one replica of each volume, and the others take turns.
   uint64_t volume_size = 256 * kMiB;
   uint64_t disk_bytes_per_second = 200 * kMiB;
   MediumOptions medium{.size = kGiB, .garbage_offset = kMiB};
   SimulatedDiskOptions disk;
   SimulatedNetworkOptions network;
+  std::function<void(const FrameHeader&)>
+      observe_request;  // Optional. Gets each frame that a server receives.
   MirrorConfig mirror;
   ReplicaConfig replica;
   // The controller acts as one that has been running for a while.
