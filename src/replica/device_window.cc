@@ -26,6 +26,10 @@ constexpr Duration kDrainInterval = 2s;
 constexpr Duration kMinDrainInterval = 500ms;  // While the latency stays above its target.
 constexpr int kOvertakenSampleCount = 16;
 constexpr int kExcessSampleCount = 4;
+// Independent disks also complete continuously and in order, but irregularly, and with less backlog.
+constexpr Duration kMinSharedBacklog = 900ms;
+constexpr Duration kMinSparseInterval = 1ms;
+constexpr int64_t kMinSparseRunLength = 12;
 // A queue is gone once it has completed nothing for this time.
 constexpr Duration kQueueLifetime = 250ms;
 // A queue is refuted if at most this part of the work has lowered the rate of completions by this factor.
@@ -93,7 +97,7 @@ DeviceWindow::Amount DeviceWindow::GetWorkAhead(const Queue& queue) const {
 
 // A device that was saturated and now completes nothing has paused. More work would only lengthen its queue.
 double DeviceWindow::GetMinimumFactor(MonotonicTime current_time) const {
-  const Duration silence = current_time - busy_start_time_ - kTargetQueueDelay;
+  const Duration silence = GetUnexplainedWait(busy_start_time_, current_time) - kTargetQueueDelay;
   if (outstanding_count_ == 0 || silence <= 0s || IsCongested(current_time)) return minimum_factor_;
   return std::clamp(std::exp2(ToSeconds(silence) / ToSeconds(kTargetQueueDelay)), minimum_factor_,
                     kMaxMinimumFactor);
@@ -106,6 +110,34 @@ bool DeviceWindow::IsCongested(MonotonicTime current_time) const {
 bool DeviceWindow::IsSharedQueueMoving(MonotonicTime current_time) const {
   return current_time < shared_queue_.completion_time.load() + kQueueLifetime &&
          current_time >= shared_queue_.refutation_end_time.load();
+}
+
+void DeviceWindow::RecordSharedFinish(const Operation& operation, MonotonicTime current_time) {
+  const Duration interval = current_time - shared_queue_.last_finish_time.exchange(current_time);
+  shared_queue_.last_finished_start_time.store(operation.start_time, std::memory_order_relaxed);
+  if (interval >= kMinSparseInterval && interval <= kTargetQueueDelay) {
+    if (shared_queue_.sparse_run_length++ == 0) shared_queue_.sparse_run_start_time = current_time - interval;
+  } else if (shared_queue_.sparse_run_length != 0) {
+    shared_queue_.sparse_run_length = 0;
+  }
+}
+
+bool DeviceWindow::HasLongSharedBacklog() const {
+  const int64_t run_length = shared_queue_.sparse_run_length;
+  if (run_length < kMinSparseRunLength) return false;
+  const uint64_t count = shared_queue_.outstanding_count;
+  const Duration run_duration =
+      shared_queue_.last_finish_time.load() - shared_queue_.sparse_run_start_time.load();
+  return count > outstanding_count_ &&
+         run_duration / run_length * static_cast<int64_t>(count) > kMinSharedBacklog;
+}
+
+// A queue that disks share completes the work of some disk continuously, and in the order of its start.
+Duration DeviceWindow::GetUnexplainedWait(MonotonicTime start_time, MonotonicTime current_time) const {
+  if (!HasLongSharedBacklog() ||
+      shared_queue_.last_finished_start_time.load() > start_time + kTargetQueueDelay)
+    return current_time - start_time;
+  return current_time - std::max(start_time, shared_queue_.last_finish_time.load());
 }
 
 // After a pause, the next operations lower the base latency again. After a rise of the base latency, only a
@@ -145,7 +177,9 @@ bool DeviceWindow::IsOpen(OperationKind kind, MonotonicTime current_time) const 
   if (current_time < drain_end_time_) return false;
 
   const Amount work = GetWorkAhead(queue);
-  const double factor = HasStandingQueue() ? kSaturatedMinimumFactor : GetMinimumFactor(current_time);
+  const bool is_saturated =
+      HasStandingQueue() || (HasLongSharedBacklog() && IsSharedQueueMoving(current_time));
+  const double factor = is_saturated ? kSaturatedMinimumFactor : GetMinimumFactor(current_time);
   double max_operation_count = factor * kMinWindow.operation_count;
   double max_byte_count = factor * kMinWindow.byte_count;
   const bool joins_batch = kind == OperationKind::kDurableWrite && batch_bytes > 0;
@@ -209,6 +243,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   Completion completion{
       .is_in_order = operation.started_total.operation_count > queue.finished.operation_count,
       .busy_time = current_time - busy_start_time_};
+  const Duration unexplained_wait = GetUnexplainedWait(busy_start_time_, current_time);
   if (completion.busy_time >= kQueueLifetime && !IsSharedQueueMoving(current_time)) ForgetQueue(current_time);
   if (std::min(completion.busy_time, latency - last_latency_) > kTargetQueueDelay)
     silence_end_times_ = {current_time, silence_end_times_[0]};
@@ -219,7 +254,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
     minimum_factor_ = 1;
   }
   const bool is_draining = current_time < drain_end_time_;
-  UpdateBaseLatency(operation, completion.busy_time, current_time);
+  UpdateBaseLatency(operation, unexplained_wait, current_time);
   queue.RecordOrder(operation, current_time);
   if (current_time != completion_times_[0]) completion_times_ = {current_time, completion_times_[0]};
   completion.last_pending_time = completion_times_[1];
@@ -238,6 +273,7 @@ DeviceWindow::Completion DeviceWindow::FinishOperation(const Operation& operatio
   UpdateCongestion(operation, completion.was_queued, current_time);
   completion.shows_saturation = completion.was_queued || (latency > queue.GetMaxUnqueuedLatency() &&
                                                           current_time < saturation_time_ + kQueueLifetime);
+  RecordSharedFinish(operation, current_time);
   RemoveWork({1, operation.byte_count});
   busy_start_time_ = current_time;
   if (completion.is_in_order) {
@@ -406,7 +442,11 @@ void DeviceWindow::UpdateBaseLatency(const Operation& operation, Duration busy_t
     // What looked like a queue was a rise of the base latency, so the window may grow quickly again.
     if (latency > 4 * queue.GetTargetLatency()) saturation_time_ = {};
     // A drain that has lowered the latency has met a queue, of which other disks may have left a part.
-    if (current_time >= drain_end_time_ || latency >= drained_latency_ * 7 / 8) base_latency = latency;
+    if (current_time >= drain_end_time_) {
+      base_latency = std::max(base_latency, GetUnexplainedWait(operation.start_time, current_time));
+    } else if (latency >= drained_latency_ * 7 / 8) {
+      base_latency = latency;
+    }
     if (operation.kind == drained_kind_ &&
         (operation.start_time >= drain_sample_time_ || latency < kMinQueueDelay / 4))
       drain_end_time_ = {};

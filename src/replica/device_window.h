@@ -29,9 +29,14 @@ struct SharedQueueState {
   // The disks that are backlogged or saturated, and not drained. They would take any capacity that another
   // leaves.
   std::atomic<int> contender_count;
-  // Of all disks. Every operation changes them, so they get a cache line of their own.
+  // Of all disks. Every operation changes most of them, so they get a cache line of their own.
   alignas(64) std::atomic<uint64_t> outstanding_count;
   std::atomic<uint64_t> outstanding_byte_count;
+  std::atomic<MonotonicTime> last_finish_time;
+  std::atomic<MonotonicTime> last_finished_start_time;
+  // The completions that have followed each other at a low and steady rate.
+  std::atomic<MonotonicTime> sparse_run_start_time;
+  std::atomic<int64_t> sparse_run_length;
 };
 
 // Bounds the queue at a device, so that the backlog forms where it can be scheduled. The window is a small
@@ -151,6 +156,11 @@ class DeviceWindow {
   }
   void RemoveWork(const Amount& work);
   bool IsSharedQueueMoving(MonotonicTime current_time) const;
+  // True if other disks have work, and all disks together need longer for theirs than a healthy device takes.
+  bool HasLongSharedBacklog() const;
+  void RecordSharedFinish(const Operation& operation, MonotonicTime current_time);
+  // Returns the part of the wait since `start_time` that the earlier work of other disks does not explain.
+  Duration GetUnexplainedWait(MonotonicTime start_time, MonotonicTime current_time) const;
   void ForgetQueue(MonotonicTime current_time);
   void EndCongestion();
   void RecordQueueSample(const Operation& operation, MonotonicTime current_time);
