@@ -22,3 +22,8 @@ The resolver already answered from its last result during an outage, but kept it
 outdated address is harmless: a connection names its disk and its replica, TLS checks the server's name, and each attempt refreshes the entry.
 
 Controllers and a migration's other host are not cached across a restart. Guests need no controller, but a standby's forwarded reads wait for the name.
+
+## Lost queries
+
+An independent model tester used a name server that drops queries, where the tests had a lookup that fails at once. A restarted host served its guests after 0.2 s, but listened for controllers only after 20 s:
+it waited for the lookups of its two listen addresses, although both were cached. It now waits 500 ms for a cached name. After such an outage, a host reached its controller in 4.1 to 5.2 s, which is the resolver's wait for its last lost query.

@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+#include <thread>
+
+#include "base/thread_start.h"
 #include "service/files.h"
 
 namespace sidewinder {
@@ -14,9 +18,17 @@ std::shared_ptr<AddressCache> OpenAddressFile(const std::filesystem::path& run_d
   });
 }
 
-NodeConfig ResolveListenAddresses(NodeConfig node, AddressCache& cache) {
+NodeConfig ResolveListenAddresses(NodeConfig node, const std::shared_ptr<AddressCache>& cache) {
+  constexpr Duration kRefreshTimeout = 500ms;
   for (std::string* address : {&node.rpc.listen_address, &node.metrics_address}) {
-    if (const AddressCache::Result result = cache.RefreshAddresses(*address); result.ok())
+    std::packaged_task<AddressCache::Result()> task(
+        std::bind_front(&AddressCache::RefreshAddresses, cache, *address));
+    const std::future<AddressCache::Result> lookup = task.get_future();
+    const bool is_cached = cache->FindAddresses(*address).ok();
+    if (TryStartThread([&] { std::thread(std::move(task)).detach(); }).ok() &&
+        lookup.wait_for(kRefreshTimeout) != std::future_status::ready && !is_cached)
+      lookup.wait();
+    if (const AddressCache::Result result = cache->FindAddresses(*address); result.ok())
       *address = FormatSocketAddress(result->front());
   }
   return node;

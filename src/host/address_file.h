@@ -11,7 +11,8 @@ namespace sidewinder {
 
 std::shared_ptr<AddressCache> OpenAddressFile(const std::filesystem::path& run_directory);
 
-// Returns `node` with numeric listen and metrics addresses, where `cache` can resolve them. May block.
-NodeConfig ResolveListenAddresses(NodeConfig node, AddressCache& cache);
+// Returns `node` with numeric listen and metrics addresses, where `cache` can resolve them. Waits only
+// briefly for the lookup of a cached name.
+NodeConfig ResolveListenAddresses(NodeConfig node, const std::shared_ptr<AddressCache>& cache);
 
 }  // namespace sidewinder

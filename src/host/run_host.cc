@@ -20,7 +20,7 @@ namespace {
 // Others may traverse the directory; each socket's own permissions decide who connects.
 constexpr auto kSocketDirectoryPermissions = static_cast<std::filesystem::perms>(0711);
 
-absl::Status ServeVolumes(const HostContext& context, AddressCache& address_cache) {
+absl::Status ServeVolumes(const HostContext& context, const std::shared_ptr<AddressCache>& address_cache) {
   RevocationFile revocations(context.config.run_directory, context.config.node);
   ClusterBinding binding(context.config.run_directory, context.reports.heartbeat_trigger());
   // Guests come first, and need nothing that starts later.
@@ -81,7 +81,7 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
   LaggingServers lagging_servers;
   CopyPacer copy_pacer;
   return ServeVolumes({config, state_directory, *connector, rpc, reports, lagging_servers, copy_pacer},
-                      *transport_options.address_cache);
+                      transport_options.address_cache);
 }
 
 }  // namespace sidewinder

@@ -3,6 +3,7 @@
 import re
 import shlex
 import subprocess
+import sys
 import time
 
 import pytest
@@ -10,9 +11,12 @@ import pytest
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 
 NAME = "node.test"
-# Only the private hosts file resolves names, so no query leaves the machine.
+# Only the private hosts file resolves names, and the network namespace has only a loopback interface.
 NAMESPACE_SCRIPT = ('ip link set lo up && mount --bind "$1" /etc/hosts && '
-                    'mount --bind "$2" /etc/nsswitch.conf && echo ready && read _')
+                    'mount --bind "$2" /etc/nsswitch.conf && mount --bind "$3" /etc/resolv.conf && '
+                    'echo ready && read _')
+SILENT_NAME_SERVER = ("import socket, sys; server = socket.socket(type=socket.SOCK_DGRAM); "
+                      "server.bind(('127.0.0.1', 53)); print(flush=True); sys.stdin.read()")
 
 
 class NamedCluster:
@@ -21,14 +25,18 @@ class NamedCluster:
     def __init__(self, start_cluster, exit_stack, directory):
         self._hosts_path = directory / "hosts"
         self._hosts_path.write_text("")
-        (directory / "nsswitch.conf").write_text("hosts: files\n")
+        self._switch_path = directory / "nsswitch.conf"
+        self._switch_path.write_text("hosts: files\n")
+        (directory / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30\n")
         process = exit_stack.enter_context(subprocess.Popen(
             ["unshare", "--map-root-user", "--mount", "--net", "sh", "-c", NAMESPACE_SCRIPT, "sh",
-             self._hosts_path, directory / "nsswitch.conf"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+             self._hosts_path, self._switch_path, directory / "resolv.conf"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         if not process.stdout.readline():
             pytest.skip("needs a mount and a network namespace")
-        command = shlex.join(["nsenter", "--target", str(process.pid), "--user", "--mount", "--net",
-                              "--preserve-credentials", str(SIDEWINDER_EXECUTABLE)])
+        self._prefix = ["nsenter", "--target", str(process.pid), "--user", "--mount", "--net",
+                        "--preserve-credentials"]
+        command = shlex.join([*self._prefix, str(SIDEWINDER_EXECUTABLE)])
         executable = directory / "sidewinder"
         executable.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
         executable.chmod(0o755)
@@ -38,6 +46,15 @@ class NamedCluster:
 
     def set_resolvable(self, is_resolvable):
         self._hosts_path.write_text(f"{self._ip_address} {NAME}\n" if is_resolvable else "")
+
+    def drop_queries(self, exit_stack):
+        """Makes each lookup of NAME wait for a name server that does not answer."""
+        server = exit_stack.enter_context(subprocess.Popen(
+            [*self._prefix, sys.executable, "-c", SILENT_NAME_SERVER],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        assert server.stdout.readline()
+        self.set_resolvable(False)
+        self._switch_path.write_text("hosts: files dns\n")
 
     def use_name(self, node, role, *keys):
         self.cluster.run("cluster", "stop", node)
@@ -68,7 +85,8 @@ def create_written_volume(cluster):
     return uri
 
 
-def test_restart_needs_no_name_resolution(named_cluster):
+@pytest.mark.parametrize("drops_queries", [False, True])
+def test_restart_needs_no_name_resolution(named_cluster, exit_stack, drops_queries):
     cluster = named_cluster.cluster
     for server in ("server0", "server1"):
         named_cluster.use_name(server, "server", "data_advertise_address")
@@ -77,8 +95,10 @@ def test_restart_needs_no_name_resolution(named_cluster):
                            for server in cluster.list_servers().values()), "the servers advertise their name")
     uri = create_written_volume(cluster)
     named_cluster.set_resolvable(False)
+    if drops_queries:
+        named_cluster.drop_queries(exit_stack)
     cluster.run("cluster", "kill", "host0")
-    cluster.run("cluster", "start", "host0")
+    cluster.run("cluster", "start", "host0", timeout=20)
     wait_until(lambda: can_read(uri), "vol0 serves", 20)
     wait_until(lambda: cluster.get_volume("vol0")["refreshed"], "host0 answers a controller", 20)
 
