@@ -19,6 +19,9 @@ allowance take no visible time. By calculation, one volume behind that 5 ms allo
 
 The same case now takes 35% of the link. The guest's p99 rises from 7 to 29 ms, on a less busy machine, so it has not improved in proportion: copies still arrive in bursts of 1 MiB per volume.
 
+A host that lacks CPU time also receives slowly, so the limit takes that for a slow link. An independent model tester resynced 192 MiB in three alternating runs on a busy machine. That took 1.6 to 1.9 s, against 1.6 s
+for 2.0.1. With the host on one core beside six busy loops, it took 2.5 to 2.9 s, against 1.9 to 2.5 s.
+
 ## A disk of unknown bandwidth
 
 Without `disk_bandwidth`, a rebuild of 600 MiB got 6.5% of a disk of 100 MiB/s. [The bandwidth check](bug-resync-exceeds-limit-of-slower-disk.md) divided its bytes by 70 ms plus the 100 ms that a throttle
