@@ -110,6 +110,9 @@ A VM that was started by mistake took the disk from the healthy one with its fir
 A destination must connect beside its source, and a returning VM beside a stopped one. The command line tells them apart: it has `-incoming`. It must name the socket too, since a VM that
 once migrated keeps that option and can hot-plug a wrong volume. An absent VM still yields to a new one, because refusing that would bring back the wait after each restart.
 
+The other host of a migration refuses a booting VM in the same way, from the exchange that precedes each connection. That also ends most cases in which a terminated VM and its successor on the standby both wrote.
+There `-incoming` alone is enough, since every migration would otherwise depend on how its socket is named. A silent peer refuses nobody.
+
 ### Other finds
 
 | Fault | Fix |

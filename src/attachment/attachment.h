@@ -90,6 +90,7 @@ class Attachment final : private MigrationRouter::Owner {
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const override {
     return environment_.handler.GetConnectionState(client);
   }
+  bool HasConnectedVm() const override { return environment_.handler.HasConnectedVm(); }
   ClientKind GetClientKind(uint64_t guest_id) const override {
     return environment_.handler.GetClientKind(guest_id);
   }

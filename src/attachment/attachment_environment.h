@@ -33,6 +33,7 @@ class AttachmentHandler {
     return ConnectionState::kOpen;
   }
   // For a connected process.
+  virtual bool HasConnectedVm() const { return false; }
   virtual ClientKind GetClientKind(uint64_t /*guest_id*/) const { return ClientKind::kUnknown; }
 
   // Refuses that client process from now on, if it is connected or has lost its connection.

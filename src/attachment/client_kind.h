@@ -6,10 +6,11 @@ namespace sidewinder {
 enum class ClientKind {
   kUnknown,  // /proc does not show the process.
   kTool,
-  kBootedVm,    // A QEMU system emulator.
-  kIncomingVm,  // One that was started with this volume to receive a live migration or a saved VM.
+  kBootedVm,    // A QEMU system emulator without the option -incoming.
+  kIncomingVm,  // It was started with this volume to receive a live migration or a saved VM.
+  kMigratedVm,  // It has that option, but its command line does not name this volume, as after a hot plug.
 };
 
-inline bool IsVm(ClientKind kind) { return kind == ClientKind::kBootedVm || kind == ClientKind::kIncomingVm; }
+inline bool IsVm(ClientKind kind) { return kind != ClientKind::kUnknown && kind != ClientKind::kTool; }
 
 }  // namespace sidewinder

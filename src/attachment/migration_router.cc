@@ -76,6 +76,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
     entry.set_age_microseconds((loop_.GetTime() - write.arrival_time) / 1us);
     entry.set_is_final(write.close_time.has_value());
   }
+  state.set_has_vm(owner_.HasConnectedVm());
   waiting_writers_.AddToState(state);
   resume_detector_.AddToState(state);
   peer_writes_.AddOverwrittenRanges(state);
@@ -100,6 +101,7 @@ void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
       write.remaining.Remove(entry->second);
   }
   if (state.has_guest_report()) guest_history_.ApplyPeerReport(state.guest_report());
+  has_peer_vm_ = state.has_vm();
   peer_server_silence_ =
       loop_.GetTime() - DecodePeerAge(state.server_silence_microseconds(), loop_.GetTime());
   owner_.HandlePeerSize(state.size_bytes());

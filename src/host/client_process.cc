@@ -56,10 +56,10 @@ absl::StatusOr<ClientKind> ReadClientKind(ProcessIdentity process, std::string_v
   if (!name->starts_with("qemu-system") && !name->starts_with("qemu-kvm") && *name != "kvm\n" &&
       !HasOption(*command_line, "-device") && !HasOption(*command_line, "-drive"))
     return ClientKind::kTool;
-  // The command line does not name a disk that is hot-plugged after the migration.
-  const bool is_incoming =
-      HasOption(*command_line, "-incoming") && command_line->find(socket_name) != std::string::npos;
-  return is_incoming ? ClientKind::kIncomingVm : ClientKind::kBootedVm;
+  if (!HasOption(*command_line, "-incoming") && !HasOption(*command_line, "--incoming"))
+    return ClientKind::kBootedVm;
+  return command_line->find(socket_name) != std::string::npos ? ClientKind::kIncomingVm
+                                                              : ClientKind::kMigratedVm;
 }
 
 bool MayBeRunning(ProcessIdentity process) {

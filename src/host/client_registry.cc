@@ -66,7 +66,7 @@ void ClientRegistry::CommitChange() {
 }
 
 absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdentity process,
-                                                                    uint64_t sequence) {
+                                                                    uint64_t sequence, bool has_peer_vm) {
   SW_RETURN_IF_ERROR(RefuseIfRevoked(process.Encode()));
   SW_ASSIGN_OR_RETURN(const ClientKind kind, ReadClientKind(process, path_.stem().string()));
   entries_.remove_if([](const Entry& entry) { return entry.is_lost && !MayBeRunning(entry.process); });
@@ -76,7 +76,7 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
   if (!is_reconnect) {
     // A further connection keeps the order of the processes, also once the first one has closed.
     entry = std::ranges::find(entries_, process, &Entry::process);
-    if (entry == entries_.end() && kind == ClientKind::kBootedVm) SW_RETURN_IF_ERROR(CheckBootedVm(process));
+    if (entry == entries_.end()) SW_RETURN_IF_ERROR(CheckNewClient(process, kind, has_peer_vm));
     entry = entries_.emplace(entry);
   }
   const Entry previous_entry =
@@ -94,14 +94,23 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
 }
 
 // Substitutes for QEMU's image lock, which a socket lacks.
-absl::Status ClientRegistry::CheckBootedVm(ProcessIdentity process) const {
-  const auto user = std::ranges::find_if(entries_, [](const Entry& entry) {
-    return IsVm(entry.kind) && !entry.is_lost && entry.sequence != 0 && MayBeRunning(entry.process);
-  });
-  if (user == entries_.end()) return absl::OkStatus();
+absl::Status ClientRegistry::CheckNewClient(ProcessIdentity process, ClientKind kind,
+                                            bool has_peer_vm) const {
+  if (!IsVm(kind) || kind == ClientKind::kIncomingVm) return absl::OkStatus();
+  const std::optional<uint64_t> vm_id = FindConnectedVm();
+  // A destination may name its socket through a link, or hot-plug the disk before the migration.
+  if (!vm_id && (!has_peer_vm || kind != ClientKind::kBootedVm)) return absl::OkStatus();
   return absl::PermissionDeniedError(
-      fmt::format("refusing the VM with pid={}: the VM with pid={} uses the volume. Stop that VM first",
-                  process.process_id, user->process.process_id));
+      fmt::format("refusing the VM with pid={}: the VM {} uses the volume. Stop that VM first",
+                  process.process_id, vm_id ? fmt::format("with pid={}", *vm_id) : "on the other host"));
+}
+
+std::optional<uint64_t> ClientRegistry::FindConnectedVm() const {
+  for (const Entry& entry : entries_) {
+    if (IsVm(entry.kind) && !entry.is_lost && entry.sequence != 0 && MayBeRunning(entry.process))
+      return entry.process.process_id;
+  }
+  return std::nullopt;
 }
 
 void ClientRegistry::RecordLostConnection(uint64_t guest_id) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <list>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
@@ -31,9 +32,10 @@ class ClientRegistry {
   absl::Status SynchronizeFile();
 
   // Records a connection under the assignment `sequence`, until the result is destroyed. It replaces a lost
-  // one of `process`. Returns PermissionDenied if that is revoked, or is a newly booted VM beside a
-  // connected VM.
-  absl::StatusOr<std::shared_ptr<void>> AddConnection(ProcessIdentity process, uint64_t sequence);
+  // one of `process`. Returns PermissionDenied if that is revoked, or is a second VM beside a connected one,
+  // here or on the other host of a migration.
+  absl::StatusOr<std::shared_ptr<void>> AddConnection(ProcessIdentity process, uint64_t sequence,
+                                                      bool has_peer_vm = false);
   // Call when the host ends an open connection, before the result of AddConnection is destroyed.
   void RecordLostConnection(uint64_t guest_id);
   // Records every open connection as lost.
@@ -49,6 +51,8 @@ class ClientRegistry {
   // Has no effect on a process without a record.
   void RevokeProcess(uint64_t guest_id);
 
+  // Returns the process id of a running VM that is connected and not revoked.
+  std::optional<uint64_t> FindConnectedVm() const;
   ClientKind GetClientKind(uint64_t guest_id) const;
   // Returns the `guest_id` of each lost connection that is not revoked.
   std::vector<uint64_t> ListLostProcesses() const { return ListLostConnections(/*is_revoked=*/false); }
@@ -76,7 +80,7 @@ class ClientRegistry {
   // Follows each change of `entries_`.
   void CommitChange();
   absl::Status RefuseIfRevoked(uint64_t guest_id);
-  absl::Status CheckBootedVm(ProcessIdentity process) const;
+  absl::Status CheckNewClient(ProcessIdentity process, ClientKind kind, bool has_peer_vm) const;
   absl::Status CheckToolWrite(const Entry& writer, uint64_t return_sequence) const;
   std::vector<uint64_t> ListLostConnections(bool is_revoked) const;
   bool IsAbsent(ProcessIdentity process) const;

@@ -33,6 +33,7 @@ class ExportedVolume final : private AttachmentHandler {
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const override {
     return sockets_.GetConnectionState(client);
   }
+  bool HasConnectedVm() const override { return sockets_.HasConnectedVm(); }
   ClientKind GetClientKind(uint64_t guest_id) const override { return sockets_.GetClientKind(guest_id); }
   void RevokeProcess(uint64_t guest_id) override { sockets_.RevokeProcess(guest_id); }
   void HandleResize() override { sockets_.NotifyResize(); }

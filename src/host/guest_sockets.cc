@@ -173,7 +173,8 @@ void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionS
         attachment_.CancelAbandonedRequests();
         const pb::Assignment& assignment = attachment_.assignment();
         const ProcessIdentity process = GetPeerProcess(socket.get());
-        auto registration = clients_.AddConnection(process, assignment.sequence());
+        auto registration =
+            clients_.AddConnection(process, assignment.sequence(), attachment_.router().HasPeerVm());
         if (!registration.ok()) {
           return spdlog::warn("volume={}: {}", assignment.layout().name(),
                               std::string(registration.status().message()));

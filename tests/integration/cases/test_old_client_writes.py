@@ -616,11 +616,10 @@ def test_write_of_terminated_destination_spares_source_that_has_exited(cluster, 
     source.run_qmp("cont")
     source.write_data(0, NEW_DATA)
     source.kill()
+    guest = ScriptedGuest(exit_stack, cluster.get_volume("vol0"), "nbd")  # Before the destination reconnects.
     cluster.run("cluster", "start", "host1")
     wait_until(lambda: destination.process.poll() is not None
                or "Detach the host" in get_wait_reason(cluster), "the destination has sent its write", 60)
-    volume = cluster.get_volume("vol0")
-    guest = ScriptedGuest(exit_stack, volume, "nbd")
     check_new_data(guest)
     time.sleep(0.5)  # A shorter wait of the destination would look like a handover.
     guest.write_data(MIB, NEW_DATA)

@@ -1,4 +1,4 @@
-"""A second QEMU connects to a volume on the host where a VM uses it."""
+"""A second QEMU connects to a volume that a VM uses."""
 
 import shutil
 import signal
@@ -14,6 +14,11 @@ from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, Scri
                               restart_node)
 
 RENAME_OPTIONS = ("-name", "guest,process=guest")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=2, hosts=2)
 
 
 @pytest.fixture
@@ -45,6 +50,25 @@ def test_second_vm_starts_only_after_the_first_has_exited(cluster, exit_stack, a
     assert f"the VM with pid={guest.process.pid} uses the volume" in log
     guest.kill()
     assert ScriptedGuest(exit_stack, attachment, second_frontend).read_data() == NEW_DATA
+
+
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+def test_second_vm_does_not_boot_on_the_other_host_of_a_migration(cluster, exit_stack, attachment, frontend):
+    source = ScriptedGuest(exit_stack, attachment, frontend)
+    standby = attach_volume(cluster, "host1", "--standby")
+    check_second_vm_does_not_start(exit_stack, standby, frontend)
+    source.write_data(0, OLD_DATA)
+    (cluster.directory / "nbd").symlink_to(get_nbd_address(standby)["path"])
+    (cluster.directory / "vhost").symlink_to(standby["vhost_user_socket_path"])
+    links = {"nbd_uri": f"socket={cluster.directory}/nbd",
+             "vhost_user_socket_path": cluster.directory / "vhost"}
+    destination = ScriptedGuest(exit_stack, links, frontend, "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    source.kill()
+    check_second_vm_does_not_start(exit_stack, attachment, frontend)
+    destination.write_data(0, NEW_DATA)
+    destination.kill()
+    assert ScriptedGuest(exit_stack, attachment, frontend).read_data() == NEW_DATA
 
 
 @pytest.mark.parametrize("program", ["renamed", "trixie", "trixie-backports"])
