@@ -189,12 +189,11 @@ std::optional<uint64_t> DecodeBatchEpoch(const Buffer& block, uint64_t seed) {
 
 absl::Status DecodeSegment(const StoreLayout& layout, const SegmentImage& segment, const Poison& poison,
                            JournalContents& contents) {
-  bool expects_batch = true;
   for (uint64_t offset = 0; offset < segment.bytes.size();) {
-    contents.may_lack_batch |= expects_batch && segment.unreadable_ranges.Overlaps({offset, kBlockSize});
+    // Batches complete in any order, so an acknowledged one may follow blocks that were never written.
+    contents.may_lack_batch |= segment.unreadable_ranges.Overlaps({offset, kBlockSize});
     const absl::StatusOr<uint64_t> size = DecodeBatch(layout, segment, offset, poison, contents);
     if (!size.ok()) return size.status();
-    expects_batch = *size > 0;
     offset += std::max(*size, kBlockSize);
   }
   return absl::OkStatus();

@@ -130,7 +130,7 @@ struct JournalContents {
   std::vector<JournalEntry> entries;
   uint64_t durable_sequence = 0;       // The maximum over the batches and the stored mark.
   bool has_unreadable_header = false;  // Of a batch whose first block is intact.
-  bool may_lack_batch = false;         // A block in which a batch would start is unreadable.
+  bool may_lack_batch = false;         // A block outside the decoded batches is unreadable.
 };
 
 // A segment as a mount has read it.

@@ -283,6 +283,22 @@ TEST_F(DamageTest, MountKeepsAnUnreadableJournalUnlessItMayDiscardIt) {
   EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kBlockSize}, 1));
 }
 
+TEST_F(DamageTest, UnreadableBatchAfterAnUnwrittenOneIsNotDiscardedSilently) {
+  mount_options.accepts_unreadable_journal = false;
+  disk->options().get_extra_latency = [this](const SimulatedDiskOperation& operation) {
+    return operation.range.offset == journal_offset_ ? 100s : 0s;
+  };
+  store->Write(kFirstReplica, kBlockSize, CreateFilledBuffer(kBlockSize, 2), {}, [](const absl::Status&) {});
+  scheduler.RunFor(10ms);
+  FillRange({0, kBlockSize}, 1);
+  Crash(/*loses_power=*/true);
+  medium.WriteBytes(journal_offset_, Buffer::AllocateZeroed(2 * kBlockSize).span());
+  FailRange(Kind::kRead, {journal_offset_ + 2 * kBlockSize, 1});
+  EXPECT_TRUE(absl::IsAborted(Mount()));
+  Remount();
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kBlockSize}, 1));
+}
+
 TEST_F(DamageTest, StoredMarkOutlastsAFailedLostOrRemappedWrite) {
   enum class Fault { kFailed, kLost, kRemapped };
   for (const Fault fault : {Fault::kFailed, Fault::kLost, Fault::kRemapped}) {
