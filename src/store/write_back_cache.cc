@@ -15,8 +15,10 @@ constexpr size_t kFlushDivisor = 32;
 // Split blocks wait for checkpoints, so those up to this fraction of the capacity are no backlog.
 constexpr size_t kSplitDivisor = 4;
 // See RecordCheckpointStep: the fraction of the capacity for one step, and the most steps.
-constexpr size_t kStepDivisor = 64;
+constexpr size_t kStepDivisor = 32;
 constexpr size_t kMaxExtraStepCount = 8;
+// A completion frees nothing either. It lends this fraction of its group's held blocks.
+constexpr int kCompletionDivisor = 4;
 constexpr size_t kBaseConcurrency = 4;
 constexpr size_t kMaxIdleConcurrency = 64;
 // Write-back runs at its maximum from here on. The rest of the capacity absorbs delays.
@@ -166,10 +168,12 @@ void WriteBackCache::UnlockRange(ByteRange range) {
   StartWriteBack();
 }
 
-void WriteBackCache::RecordCheckpointStep() {
+void WriteBackCache::RecordCheckpointStep() { LendCapacity(capacity_block_count_ / kStepDivisor); }
+
+void WriteBackCache::LendCapacity(size_t block_count) {
   if (counts_.held == 0 || !IsFull()) return;
-  const size_t step_block_count = capacity_block_count_ / kStepDivisor;
-  extra_block_count_ = std::min(extra_block_count_ + step_block_count, kMaxExtraStepCount * step_block_count);
+  extra_block_count_ =
+      std::min(extra_block_count_ + block_count, kMaxExtraStepCount * capacity_block_count_ / kStepDivisor);
 }
 
 size_t WriteBackCache::GetMaxConcurrency() const {
@@ -225,8 +229,10 @@ void WriteBackCache::StartNextOperation() {
   std::vector<uint64_t> offsets;
   for (uint64_t mask = completion_mask; mask != 0; mask &= mask - 1)
     offsets.push_back(group_offset + std::countr_zero(mask) * kBlockSize);
-  completer_->CompleteBlocks(std::move(offsets),
-                             [=, this] { FinishOperation(group_offset, completion_mask); });
+  completer_->CompleteBlocks(std::move(offsets), [=, this] {
+    LendCapacity(1 + std::popcount(groups_.at(group_offset).GetHeldMask()) / kCompletionDivisor);
+    FinishOperation(group_offset, completion_mask);
+  });
 }
 
 void WriteBackCache::WriteBlocks(Group& group, ByteRange range) {

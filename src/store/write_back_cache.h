@@ -165,6 +165,7 @@ class WriteBackCache {
   // Queues the group first if the drain waits for a block of `mask`.
   void PrioritizeUndrained(Group& group, uint64_t offset, uint64_t mask);
 
+  void LendCapacity(size_t block_count);
   size_t GetConcurrency() const;
   void StartNextOperation();
   void WriteBlocks(Group& group, ByteRange range);
