@@ -64,6 +64,21 @@ left a third of its write-back in the cache.
 **Beyond the retention limit.** A block whose checksums are unreadable is retained like one with unreadable data. When no more can be retained, it is written with its other sectors
 unverified, and they keep their stored checksums, as in 2.0.1. Failing the write instead would have been a regression. This is the one case in which the table of a protected extent changes by sector.
 
+**Large misaligned writes on a slow disk.** An independent model tester sent 128 misaligned writes of 128 KiB at a time to real servers at a constant 300 ms. They waited 2.17 s and
+a healthy replica was ejected, against 0.81 s in bb4060c. Held blocks had filled the cache, and the reads that complete them free nothing. These are the longest simulated waits at 300 ms, in seconds.
+
+| Change, each alone | 64 KiB, depth 128 | 128 KiB, depth 128 | 256 KiB, depth 128 | 16 KiB, depth 1,024 | 32 KiB, depth 128, disk of 1 GiB |
+| --- | --- | --- | --- | --- | --- |
+| None | 1.81 | 2.12 | 2.17 | 5.70 | 4.40 |
+| Hold no whole blocks once a quarter of the cache is held. A wrong guess: it takes more operations. | 3.65 | 3.47 | 3.30 | 4.78 | 4.11 |
+| Lend 1/16 of the capacity per step (shorter runs) | | 2.15 | | | 4.40 |
+| **Lend 1/32 per step, and a quarter of the group's held blocks per completion** | 1.23 | 1.30 | 2.12 | 1.66 | 4.40 |
+| That, and a checkpoint's progress does not fall when it releases newer blocks | 1.23 | 1.30 | 2.12 | 4.75 | 4.46 |
+
+The kept change lets a full cache grow by a quarter instead of an eighth, and changes nothing on a fast disk. The figures vary by tenths of a second with the length of the run.
+Two cases remain open. No lending affects the disk of 1 GiB, so its journal is the likely limit; bb4060c waited 1.79 s there, and a disk of 2 GiB waits 1.25 s.
+Allowing four operations of write-back per outstanding write, instead of two, is untested under overload.
+
 ## Block markers
 
 A single secret value per marker was the first plan. But a full 4.6 TB disk already has nine billion sector checksums of 31 bits, so about four of them equal any value, and
