@@ -143,3 +143,16 @@ With 4 KiB random writes over NBD at depth 32, `WriteFence` and `ClientRegistry`
 The daemon's whole CPU time per write was 11.9, 11.0 and 11.4 µs in 2.0.1, and 11.6, 12.9 and 12.2 µs now, alternating on three busy cores. That includes every other change since, and is within the noise.
 
 Nothing more could be deleted. Each rule of `WaitingWriters` and `PeerWrites` covers a write that has not run yet, or a tool, and the new rules cover neither.
+
+## Second independent review
+
+Another independent model tester checked those fixes with QEMU 7.2 on both front ends: immediate restarts after SIGKILL and `quit`, takeovers, migrations to and from a 2.0.1 host,
+saves, and volumes that move between running VMs. No data was overwritten. Three hot plugs cost a VM its disk, and are in [Known issues](../docs/known-issues.md):
+
+| Case | Cause | Possible fix, not built |
+| --- | --- | --- |
+| A volume alternates between VMs on its owner and its standby. | The stored `WritingVm` outlives an unplug, so the next plug looks like a resumed source. | Inherit the record only at a reconnect. |
+| A migrated VM plugs a volume from its command line again, beside another VM. | `-incoming` and the socket stay in the command line. | Admit only a process's first connection as a destination. That needs a record of closed connections. |
+| A vhost-user disk is unplugged while the daemon is down, and another VM on that host writes. | The first VM counts as absent. | The proxy could record that QEMU closed the connection. |
+
+The refusal on the other host has a cost: a terminated destination whose write is held stays connected, so by that rule no VM boots on the owner until it is killed or its host is detached.

@@ -12,6 +12,7 @@ from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
                               restart_node)
+from test_old_client_writes import check_new_data, get_wait_reason, queue_write_on_destination
 
 RENAME_OPTIONS = ("-name", "guest,process=guest")
 
@@ -69,6 +70,24 @@ def test_second_vm_does_not_boot_on_the_other_host_of_a_migration(cluster, exit_
     destination.write_data(0, NEW_DATA)
     destination.kill()
     assert ScriptedGuest(exit_stack, attachment, frontend).read_data() == NEW_DATA
+
+
+def test_vm_boots_once_a_terminated_destination_with_a_held_write_is_killed(cluster, exit_stack):
+    source, destination = queue_write_on_destination(cluster, exit_stack, "stop", "host1")
+    destination.process.terminate()
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    source.kill()
+    cluster.run("cluster", "start", "host1")  # The write arrives while the owner has no client.
+    wait_until(lambda: destination.process.poll() is not None
+               or "Detach the host" in get_wait_reason(cluster), "the destination has sent its write", 60)
+    owner = cluster.get_volume("vol0")
+    with RawNbdClient(owner) as client:
+        check_new_data(client)
+    destination.kill()
+    guest = ScriptedGuest(exit_stack, owner, "nbd")
+    guest.write_data(BLOCK_SIZE, OLD_DATA)
+    check_new_data(guest)
 
 
 @pytest.mark.parametrize("program", ["renamed", "trixie", "trixie-backports"])
