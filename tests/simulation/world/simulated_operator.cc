@@ -95,9 +95,13 @@ void SimulatedOperator::AbandonAwaitedServer(const std::string& server) {
   bool has_excluded_volume = false;
   for (const auto& [volume_id, volume] : world_.controller().etcd().volumes) {
     const auto& hashes = volume.recovery().awaited_server_hashes();
+    // Rule 3 covers such a volume even if its verification does not wait for `server`.
+    if (volume_id <= world_.guests().size() && ListIntactMembers(world_, volume_id).empty()) {
+      has_excluded_volume = true;
+      continue;
+    }
     if (std::ranges::count(hashes, HashServerName(server)) + std::ranges::count(hashes, 0) == 0) continue;
-    if (volume_id > world_.guests().size() || (!ListIntactMembers(world_, volume_id).empty() &&
-                                               !IsServerIntact(world_, world_.FindServer(server)))) {
+    if (volume_id > world_.guests().size() || !IsServerIntact(world_, world_.FindServer(server))) {
       volumes.push_back(volume);
       if (volume_id <= world_.guests().size()) RecordLastCopy(volume_id, server);
     } else {
