@@ -32,7 +32,7 @@ def run_local_command(options):
     """Record a run on a new local cluster, and check it."""
     record_local_run(options.executable, options.record_directory, options.scenarios, options.passes,
                      options.volumes, options.iops, options.seed, options.volume_size,
-                     options.server_bandwidth, options.upgrade_from)
+                     options.server_bandwidth, options.upgrade_from, options.set)
     run_check_command(options)
 
 
@@ -89,6 +89,8 @@ def parse_options():
     local.add_argument("--upgrade-from", metavar="EXECUTABLE", help="first upgrade from this earlier release")
     local.add_argument("--volume-size", default=DEFAULT_VOLUME_SIZE)
     local.add_argument("--server-bandwidth", default=DEFAULT_SERVER_BANDWIDTH, help="lower: longer resyncs")
+    local.add_argument("--set", action="append", default=[], metavar="ROLE.KEY=VALUE",
+                       help="overrides a configuration key, as in `cluster up`")
     clients.add_argument("--host", required=True)
     clients.add_argument("--volume-list", type=Path, required=True, help="the output of `volume list --json`")
     clients.add_argument("--socket-directory", type=Path, default=Path("/run/sidewinder/sockets"))

@@ -23,6 +23,20 @@ class FenceFaultDriver(RecoveryFaultDriver):
                                   timeout=20)
             self._cli.wait_until_serving(self._volumes[0])
 
+    def _take_over_siblings(self, owner, new_owner, servers):
+        """Leaves `owner` only the first volume on `servers`.
+
+        A copy of a disk stays current for the other volumes of a paused owner. They would write to it, and
+        the return of the real disk would destroy the only copy of those writes.
+        """
+        for volume in self._cli.list_volumes():
+            if (volume["name"] != self._volumes[0] and volume["host"] == owner
+                    and {replica["server"] for replica in volume["replicas"]} == servers):
+                with self._record_fault("attach", volume["name"]):
+                    self._cli.retry_command("volume", "attach", volume["name"], "--host", new_owner,
+                                            "--takeover")
+        self._cli.wait_until_healthy()
+
     def run_frozen_takeover_scenario(self):
         """The frozen server crashes before it stores the fence. The old host then reaches only that one."""
         owner, new_owner, frozen, peer = self._choose_volume_nodes()
@@ -39,6 +53,7 @@ class FenceFaultDriver(RecoveryFaultDriver):
     def run_rolled_back_fence_scenario(self):
         """A paused owner resumes when its only in-sync server has the files from before the takeover."""
         owner, new_owner, survivor, peer = self._choose_volume_nodes()
+        self._take_over_siblings(owner, new_owner, {survivor, peer})
         with contextlib.ExitStack() as old_disks, self._interrupt_nodes(peer, kinds=["kill"]):
             self._sleep_randomly()
             with contextlib.ExitStack() as isolation:

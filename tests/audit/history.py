@@ -85,8 +85,12 @@ class VolumeHistory:
         if not samples or host in impaired or any(sample.host != host for sample in samples):
             return set()
         servers = {server for sample in samples for server in get_in_sync_replicas(sample).values()}
+        # Such a replica shows as stale while etcd still lists it as in sync.
+        rolled_back_servers = {replica.server for sample in samples for replica in sample.replicas
+                               if replica.rolled_back and sample.state == "stalled"}
         recently_impaired = self.list_impaired_nodes(host, time - CONTROL_STARTUP_SECONDS, time)
-        if is_attaching and (servers & impaired or any(map(is_control_node, recently_impaired))):
+        if is_attaching and ((servers | rolled_back_servers) & impaired
+                             or any(map(is_control_node, recently_impaired))):
             return set()
         return servers.intersection(*(get_in_sync_replicas(sample).values() for sample in samples)) - impaired
 

@@ -12,6 +12,7 @@ from .damage_faults import DamageFaultDriver
 from .fence_faults import FenceFaultDriver
 from .observer import observe_cluster, record_final_state
 from .overload_faults import OverloadFaultDriver
+from .repair_faults import RepairFaultDriver
 from .upgrade_faults import UpgradeFaultDriver
 
 DEFAULT_SERVER_BANDWIDTH = "100M"  # Low enough for resyncs to reach their limit.
@@ -21,7 +22,8 @@ CLUSTER_OPTIONS = ["--servers", 3, "--hosts", 2, "--disk-size", "512M", "--enabl
                    "--enable-power-loss", "--set", "controller.overcommit_ratio=10"]
 
 
-class CompleteFaultDriver(DamageFaultDriver, FenceFaultDriver, OverloadFaultDriver, UpgradeFaultDriver):
+class CompleteFaultDriver(DamageFaultDriver, FenceFaultDriver, OverloadFaultDriver, RepairFaultDriver,
+                          UpgradeFaultDriver):
     """Has every scenario for a local cluster."""
 
 
@@ -37,13 +39,13 @@ def run_clients(volumes, socket_directories, record_directory, iops, clock_error
 
 
 @contextlib.contextmanager
-def start_local_cluster(executable, initial_executable, record_directory, server_bandwidth):
+def start_local_cluster(executable, initial_executable, record_directory, cluster_options):
     """Yields the command line and the directory of a new cluster. Saves its logs in `record_directory`."""
     with tempfile.TemporaryDirectory(prefix="sw-") as directory:
         command_line = CommandLine(executable, ["--cluster", directory])
         try:
             CommandLine(initial_executable, ["--cluster", directory]).run_command(
-                "cluster", "up", *CLUSTER_OPTIONS, "--server-bandwidth", server_bandwidth, timeout=300)
+                "cluster", "up", *CLUSTER_OPTIONS, *cluster_options, timeout=300)
             yield command_line, Path(directory)
         finally:
             command_line.run_command("cluster", "down")
@@ -53,10 +55,11 @@ def start_local_cluster(executable, initial_executable, record_directory, server
 
 def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed,
                      volume_size=DEFAULT_VOLUME_SIZE, server_bandwidth=DEFAULT_SERVER_BANDWIDTH,
-                     old_executable=None):
+                     old_executable=None, settings=()):
     record_directory.mkdir(parents=True)
+    cluster_options = ["--server-bandwidth", server_bandwidth, *(f"--set={setting}" for setting in settings)]
     with start_local_cluster(executable, old_executable or executable, record_directory,
-                             server_bandwidth) as (command_line, directory):
+                             cluster_options) as (command_line, directory):
         for index in range(volume_count):
             command_line.run_command("volume", "create", f"vol{index}", "--size", volume_size)
             command_line.run_command("volume", "attach", f"vol{index}", "--host", f"host{index % 2}")

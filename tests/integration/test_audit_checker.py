@@ -34,8 +34,8 @@ class ExampleRecord:
         self.volumes = [
             dict(name="vol0", host="host0", state="healthy", generation=1, start=time, end=time + 0.01,
                  ejection_count=int(time >= 11),
-                 replicas=[dict(replica_id=index, server=f"server{index}", state="in_sync", retiring=False)
-                           for index in range(2)]) for time in range(40)]
+                 replicas=[dict(replica_id=index, server=f"server{index}", state="in_sync", retiring=False,
+                                rolled_back=False) for index in range(2)]) for time in range(40)]
         self.mark_stale(0, range(11, 30))
         self.servers = [dict(name="server0", start=index / 2, end=index / 2, bandwidth_bytes_per_second=100,
                              guest_bytes_total=index, resync_bytes_total=10 * index) for index in range(9)]
@@ -110,6 +110,20 @@ def test_saved_writes_looks_past_a_stalled_takeover(tmp_path, is_ejected):
     for sample in record.volumes[37:]:
         sample.update(generation=2, ejection_count=1 + is_ejected)
     assert record.list_violated_promises(tmp_path) == ([] if is_ejected else ["saved_writes"])
+
+
+@pytest.mark.parametrize("host_fault, is_rolled_back, is_allowed", [
+    ("power-loss", True, True), ("power-loss", False, False), ("kill", True, False)])
+def test_only_an_attach_may_wait_for_a_rolled_back_replica(tmp_path, host_fault, is_rolled_back, is_allowed):
+    record = ExampleRecord()
+    record.add_fault(host_fault, "host0", 33.5, 33.6)
+    record.add_fault("old_disk", "server0", 33.5, 39)
+    record.add_request("read", 34.5, ZERO_VALUE, duration=3)
+    record.mark_stale(0, range(34, 38))
+    for sample in record.volumes[34:38]:
+        sample.update(state="stalled")
+        sample["replicas"][0].update(rolled_back=is_rolled_back)
+    assert record.list_violated_promises(tmp_path) == ([] if is_allowed else ["wait_limit"])
 
 
 @pytest.mark.parametrize("write_time, is_justified", [(31, False), (34, True)])
