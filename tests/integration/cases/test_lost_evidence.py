@@ -126,8 +126,9 @@ def test_isolated_host_is_given_up_only_explicitly_and_its_writes_can_be_salvage
         declaration = ("server", "declare-lost", "server0")
         wait_for_promise(lambda: "--allow-data-loss" in cluster.run(*declaration, check=False).stderr,
                          "the declaration is refused without the flag")
-        run_when_accepted(*declaration, "--allow-data-loss")
         new_uri = cluster.attach_volume("vol0", "host1", takeover=True)
+        check_promise(cluster.get_volume("vol0")["state"] == "stalled", "the takeover needed no declaration")
+        run_when_accepted(*declaration, "--allow-data-loss")
         write_block(new_uri, NEW_DATA)
         old_client.pwrite(isolated_data, 0)
         cluster.run("cluster", "heal")
@@ -137,3 +138,16 @@ def test_isolated_host_is_given_up_only_explicitly_and_its_writes_can_be_salvage
                       "--allow-data-loss")
     check_promise(read_block(cluster.attach_volume("copy", "host1")) == isolated_data,
                   "the salvaged copy lacks the isolated write")
+
+
+def test_isolated_host_acknowledges_no_write_with_the_etcd_witness(start_cluster):
+    cluster, uri = start_volume(start_cluster, servers=3, hosts=2, enable_partitions=True,
+                                set=["host.mirror.ejection_witness=etcd"])
+    with connect_nbd(uri) as client:
+        cluster.run("cluster", "partition", "host0,server0", "controller0,host1,server1,server2")
+        arguments = ("server", "declare-lost", "server0", "--allow-data-loss")
+        wait_until(lambda: cluster.run(*arguments, check=False).returncode == 0, "server0 is declared lost")
+        write_block(cluster.attach_volume("vol0", "host1", takeover=True), NEW_DATA)
+        check_promise(not wait_for_request(client, client.aio_pwrite(OLD_DATA, 0), 6),
+                      "host0 acknowledged a write after the takeover")
+        cluster.run("cluster", "kill", "host0")
