@@ -210,3 +210,18 @@ supply the missing evidence. Without it, they report 210 and 7,454 violations of
 
 `read_only_last_copy` first required two in-sync replicas during the fault, and timed out (seed 906). That was wrong: when all disks of a server fail, the
 rebuild waits for `rebuild_delay`. It now requires every read-only replica's ejection.
+
+## The features of 3.0 together
+
+No scenario kept a node down for `rebuild_delay`, so none met a suspension, a cancelled rebuild or a move off a flapping disk. An independent model tester added `--set` and the scenarios of
+`repair_faults.py`, and ran the old ones with a delay of 3 s too. No check of data failed. Each report was traced in the logs:
+
+| Report | Cause | Change |
+| --- | --- | --- |
+| Waits of 3.9 s and 5.7 s in `old_last_copy` (seeds 1313, 1304) | The host had lost power, and the attach waited for a rolled-back replica, as documented. That replica shows as stale, so the checker ignored it. | An attach may wait for it. A restarted daemon still may not. |
+| A volume never healed in `rolled_back_fence` (1311) | The paused owner had a second degraded volume on that server. The old disk was current for it and took its writes, which the driver then destroyed by putting the real disk back. The stall was right. | Such volumes are taken over first. |
+| An ejection in `reopen_while_slow` (1302) | The replica had not opened after 1 s, with delays of up to 900 ms and five clusters on three cores. The guarantees allow that, and the audit does not. | None |
+| A wait of 2.22 s (1352) | The client itself was not scheduled for 2.21 s. | None |
+| A wrong read in the simulator (13504483, with five forced faults) | A damaged journal had taken the last replica's ejection record, and the attach waited. The simulated operator then passed `--allow-data-loss` for another volume on that server, against rule 3. | It considers every volume. |
+
+A host that is cut off, rather than stopped, is suspended only after its connections have expired, which takes 60 s. No scenario is that long.
