@@ -224,4 +224,8 @@ No scenario kept a node down for `rebuild_delay`, so none met a suspension, a ca
 | A wait of 2.22 s (1352) | The client itself was not scheduled for 2.21 s. | None |
 | A wrong read in the simulator (13504483, with five forced faults) | A damaged journal had taken the last replica's ejection record, and the attach waited. The simulated operator then passed `--allow-data-loss` for another volume on that server, against rule 3. | It considers every volume. |
 
-A host that is cut off, rather than stopped, is suspended only after its connections have expired, which takes 60 s. No scenario is that long.
+A host that is cut off, rather than stopped, is suspended only after its connections have expired. The relay of `cluster partition` answers TCP's keepalives, so 85 s of it suspended nothing. Only the simulator covers that path.
+
+**One defect, a hang** (simulator seed 13616934, with five forced faults). A host got a generation, reached no server, began to detach and restarted. A restore of etcd then lost that generation, and no replica had it. The host repeated its
+detach report for ever, since the controller answered "unavailable" in case a verification would find the grant. The report of an attach that has committed nothing holds no evidence, so it is now refused finally, and the host attaches anew.
+Accepting it, the first attempt, would have let its `is_unwritten` flag apply to another host's generation. `DetachOfAnUnknownGenerationIsRepeatedOnlyWithARecord` tests it.

@@ -241,6 +241,11 @@ absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
 
 absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host,
                                const pb::MembershipRecord& record) {
+  // A restore can lose this generation for good, since no replica may have it. The refusal must be final.
+  if (record.in_sync_replica_ids().empty() && record.generation() > volume.generation()) {
+    return absl::PermissionDeniedError(fmt::format("generation={} of volume {} is unknown and has no record",
+                                                   record.generation(), volume.layout().name()));
+  }
   SW_RETURN_IF_ERROR(CheckGeneration(volume, host, record.generation()));
   if (volume.clean()) return absl::OkStatus();
   if (record.in_sync_replica_ids().empty()) {

@@ -43,6 +43,16 @@ TEST(GrantsTest, ExpectedGenerationOrdersSessions) {
   EXPECT_EQ(volume.DebugString(), expected_record);
 }
 
+TEST(GrantsTest, DetachOfAnUnknownGenerationIsRepeatedOnlyWithARecord) {
+  pb::VolumeRecord volume = MakeTestVolume();
+  const uint64_t generation = AttachTestHost(volume, "host0").generation() + 1;
+  const std::string expected_record = volume.DebugString();
+  EXPECT_TRUE(
+      absl::IsPermissionDenied(StoreDetachReport(volume, "host0", MakeMembership(generation, 0, {}))));
+  EXPECT_TRUE(absl::IsUnavailable(StoreDetachReport(volume, "host0", MakeMembership(generation, 1, {1}))));
+  EXPECT_EQ(volume.DebugString(), expected_record);
+}
+
 TEST(GrantsTest, UnknownMemberAfterARestoreRevokesTheVerification) {
   for (const auto store_report : {StoreMembership, StoreDetachReport}) {
     pb::VolumeRecord volume = MakeTestVolume();
