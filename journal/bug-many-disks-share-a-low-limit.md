@@ -32,4 +32,4 @@ count misses among burst cases with a ramp to 200-300 ms.
 The last row is the only one that leaves independent disks about as they were. It was measured in the simulator alone, and does not apply to a throttle that completes in batches, as Linux's does. Its three failures are two quiet waits of 2.1 and 2.6 s, and
 seven ejections, so the bug stays open. Seed 1 waits 1.9 s, which is little margin.
 
-**Test.** `OverloadTest.WaitInAQueueOfManyDisksIsQueueTime`, and `ManyDisksShareAVeryLowLimit` of tests/integration/cases/test_open_overload_bugs.py for the rest.
+**Test.** `OverloadTest.WaitInAQueueOfManyDisksIsQueueTime`, and `ManyDisksShareAVeryLowLimit` of tests/integration/cases/test_open_overload_bugs.py for the rest. `LatencyRisesOnTwelveDisks` there is one of the burst cases with 12 disks.

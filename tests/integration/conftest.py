@@ -7,6 +7,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness import BUILD_DIRECTORY, Cluster, Guest, Load
+from scripted_clients import attach_volume
 
 CLUSTERS_KEY = pytest.StashKey[list]()
 
@@ -46,6 +47,13 @@ def start_cluster(request, exit_stack):
 def cluster(start_cluster):
     """A running cluster with the default options."""
     return start_cluster()
+
+
+@pytest.fixture
+def attachment(cluster):
+    """The attachment on host0 of vol0, a new volume of 1 GiB."""
+    cluster.create_volume("vol0", "1G")
+    return attach_volume(cluster, "host0")
 
 
 @pytest.fixture

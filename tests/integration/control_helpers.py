@@ -56,8 +56,10 @@ def copy_data_directory(source, destination):
 
 def run_etcdctl(cluster, *arguments, stdin=None):
     directory = cluster.directory / "controller0"
-    endpoints = [f"https://{node['rpc_address']}" for node in cluster.list_nodes().values()
-                 if node["role"] == "etcd"]
-    return subprocess.run(["etcdctl", "--endpoints", ",".join(endpoints), "--cacert", directory / "ca.crt",
-                           "--cert", directory / "controller.crt", "--key", directory / "controller.key",
-                           *arguments], input=stdin, capture_output=True, check=True).stdout
+    uses_tls = (directory / "ca.crt").exists()
+    endpoints = [f"{'https' if uses_tls else 'http'}://{node['rpc_address']}"
+                 for node in cluster.list_nodes().values() if node["role"] == "etcd"]
+    tls_options = ["--cacert", directory / "ca.crt", "--cert", directory / "controller.crt",
+                   "--key", directory / "controller.key"] if uses_tls else []
+    return subprocess.run(["etcdctl", "--endpoints", ",".join(endpoints), *tls_options, *arguments],
+                          input=stdin, capture_output=True, check=True).stdout

@@ -6,10 +6,11 @@ import shutil
 import subprocess
 import time
 import tomllib
+from contextlib import suppress
 
 import pytest
 
-from case_helpers import get_released_executable, upgrade_cluster
+from case_helpers import check_promise, get_released_executable, known_bug, upgrade_cluster
 from control_helpers import list_check_codes, list_events, wait_for_control_plane
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from restore_helpers import (NEW_DATA, OLD_DATA, add_node, check_content, create_written_volume,
@@ -340,6 +341,39 @@ def test_empty_etcd_takes_no_id_while_the_nodes_disagree(start_written_cluster, 
     check_content(cluster, OLD_DATA)
     assert (get_cluster_id(cluster), list(cluster.list_volumes())) == (cluster_id, ["vol0"])
     assert "FOREIGN_NODE" not in list_check_codes(cluster)
+
+
+@known_bug("a foreign node without another controller is indistinguishable from the cluster's own")
+def test_empty_etcd_takes_no_foreign_id_while_its_nodes_are_down(start_written_cluster, start_daemon):
+    cluster = start_written_cluster(transport="plaintext")
+    foreign = start_written_cluster(NEW_DATA, transport="plaintext")
+    foreign_id = get_cluster_id(foreign)
+    cluster.run("cluster", "stop", "host0", *SERVERS)
+    restore_etcd(cluster, uses_snapshot=False)
+    foreign.run("cluster", "stop", "server0")
+    set_setting(foreign, "server0", "controllers", get_setting(cluster, "server0", "controllers"))
+    start_daemon(foreign, "server0")
+    with suppress(TimeoutError):
+        wait_until(lambda: get_cluster_id(cluster), "etcd takes an id", timeout=10)
+    check_promise(get_cluster_id(cluster) != foreign_id, f"etcd took the foreign cluster_id={foreign_id}")
+
+
+@known_bug("an empty etcd with only new servers is indistinguishable from a new cluster")
+def test_new_servers_create_no_id_in_an_empty_etcd(start_written_cluster):
+    cluster = start_written_cluster()
+    expected_id = get_cluster_id(cluster)
+    cluster.run("cluster", "stop", "host0", *SERVERS)
+    stop_control_plane(cluster)
+    replace_etcd_data(cluster, uses_snapshot=False)
+    cluster.run("cluster", "start", "controller0")
+    for _ in range(2):
+        cluster.run("cluster", "add-node", "server")
+    wait_for_control_plane(lambda: cluster.run_json("status")["up_disk_count"] == 2, "the new disks are up")
+    cluster.run("volume", "create", "vol1", "--size", "1M", check=False)
+    with suppress(TimeoutError):
+        wait_until(lambda: get_cluster_id(cluster), "etcd creates an id", timeout=10)
+    actual_id = get_cluster_id(cluster)
+    check_promise(actual_id in ("", expected_id), f"etcd has cluster_id={actual_id}, expected {expected_id}")
 
 
 def test_new_controller_at_a_reused_address_adopts_no_node(start_cluster, start_written_cluster):

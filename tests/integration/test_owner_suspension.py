@@ -2,9 +2,10 @@
 
 import pytest
 
+from case_helpers import known_bug, wait_for_promise
 from control_helpers import list_check_codes, list_events, list_replica_servers
 from harness import CommandError, wait_until
-from restore_helpers import restore_etcd, save_snapshot, wait_for_recovery
+from restore_helpers import add_node, restore_etcd, save_snapshot, wait_for_recovery
 from scripted_clients import ScriptedGuest, attach_volume
 
 OLD_DATA = b"o" * 4096
@@ -75,6 +76,24 @@ def test_restore_of_etcd_keeps_a_later_suspension(cluster, exit_stack):
     cluster.run("cluster", "start", "host0")
     guest.wait_for_request(1)
     assert (guest.read_data(0), guest.read_data(4096)) == (OLD_DATA, NEW_DATA)
+
+
+@known_bug("a restore recovers a suspension only from a signed grant that names a registered host")
+@pytest.mark.parametrize("transport, is_host_in_snapshot", [("plaintext", True), ("tls", False)])
+def test_suspended_volume_is_attached_after_a_restore(start_cluster, transport, is_host_in_snapshot):
+    cluster = start_cluster(disks_per_server=1, hosts=2, transport=transport,
+                            set="controller.rebuild_delay=1s")
+    cluster.create_volume("vol0", "64M", ("server0", "server1"))
+    save_snapshot(cluster)
+    host = "host0" if is_host_in_snapshot else add_node(cluster, "host")
+    cluster.attach_volume("vol0", host)
+    cluster.run("cluster", "kill", host)
+    wait_for_suspension(cluster)
+    restore_etcd(cluster)
+    wait_for_recovery(cluster)
+    cluster.run("cluster", "start", host)
+    wait_for_promise(lambda: cluster.get_volume("vol0")["host"] == host, f"vol0 is attached to {host}",
+                     timeout=5)
 
 
 def test_restore_of_etcd_keeps_a_later_detach(cluster):

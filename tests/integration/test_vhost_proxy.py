@@ -28,12 +28,6 @@ def cluster(start_cluster):
     return start_cluster(servers=2, hosts=2)
 
 
-@pytest.fixture
-def attachment(cluster):
-    cluster.create_volume("vol0", "1G")
-    return attach_volume(cluster, "host0")
-
-
 def start_qemu(exit_stack, attachment, *arguments, suite="bookworm"):
     command = ["qemu-system-x86_64"] if suite == "bookworm" else unpack_qemu(suite)
     return ScriptedGuest(exit_stack, attachment, "vhost-user", *arguments, command=command)
@@ -62,6 +56,17 @@ def start_slow_transfer(source, start_migration):
 def start_slow_migration(cluster, source, destination):
     source.write_data(MIB, OLD_DATA, slot=1)
     start_slow_transfer(source, lambda: source.start_migration(destination, cluster.directory))
+
+
+def start_migration_with_logged_read(cluster, exit_stack, suite):
+    """Returns the source and the destination of a running migration, in which slot 1 has read NEW_DATA."""
+    owner, standby = attach_with_standby(cluster)
+    source = start_qemu(exit_stack, owner, suite=suite)
+    destination = start_qemu(exit_stack, standby, "-incoming", "defer", suite=suite)
+    source.write_data(0, NEW_DATA)
+    start_slow_migration(cluster, source, destination)
+    assert source.read_data(slot=1) == NEW_DATA
+    return source, destination
 
 
 def complete_transfer(source):
@@ -218,12 +223,7 @@ def test_first_start_waits_for_a_daemon_only_beside_a_peer(cluster, exit_stack, 
 
 @pytest.mark.parametrize("suite", SUITES)
 def test_dirty_log_survives_restarts(cluster, exit_stack, suite):
-    owner, standby = attach_with_standby(cluster)
-    source = start_qemu(exit_stack, owner, suite=suite)
-    destination = start_qemu(exit_stack, standby, "-incoming", "defer", suite=suite)
-    source.write_data(0, NEW_DATA)
-    start_slow_migration(cluster, source, destination)
-    assert source.read_data(slot=1) == NEW_DATA
+    source, destination = start_migration_with_logged_read(cluster, exit_stack, suite)
     for host in ("host0", "host1", "host0"):
         cluster.run("cluster", "kill", host)
         cluster.run("cluster", "start", host)
@@ -391,12 +391,7 @@ def test_guest_that_was_paused_before_its_reconnect_completes_its_migration(clus
                                                                             is_upgrade):
     if is_upgrade:
         replace_host(cluster, "host0", get_released_executable("bb4060c"))
-    owner, standby = attach_with_standby(cluster)
-    source = start_qemu(exit_stack, owner, suite=suite)
-    destination = start_qemu(exit_stack, standby, "-incoming", "defer", suite=suite)
-    source.write_data(0, NEW_DATA)
-    start_slow_migration(cluster, source, destination)
-    assert source.read_data(slot=1) == NEW_DATA
+    source, destination = start_migration_with_logged_read(cluster, exit_stack, suite)
     cluster.run("cluster", "stop", "host0") if is_upgrade else stop_host_and_proxies(cluster)
     source.run_qmp("stop")
     cluster.run("cluster", "start", "host0")

@@ -18,12 +18,6 @@ LAST_OFFSET = (QUEUED_WRITE_COUNT - 1) * BLOCK_SIZE
 
 
 @pytest.fixture
-def attachment(cluster):
-    cluster.create_volume("vol0", "1G")
-    return attach_volume(cluster, "host0")
-
-
-@pytest.fixture
 def idle_guest(cluster, exit_stack, attachment):
     """An NBD guest that has not reconnected since a restart of the daemon."""
     guest = ScriptedGuest(exit_stack, attachment, "nbd")

@@ -646,10 +646,8 @@ def test_nbd_migration_after_an_outage_continues_at_the_detach(cluster, exit_sta
     check_new_data(destination)
 
 
-@pytest.mark.parametrize("fault", ["limit", "outage", "partition"])
-def test_terminated_destination_that_has_written_spares_resumed_source(start_cluster, exit_stack, fault):
-    write_count = 40  # QEMU sends 16 at a time.
-    cluster = start_cluster(servers=2, hosts=2, enable_partitions=fault == "partition")
+def migrate_and_limit_iops(cluster, exit_stack):
+    """Returns the owner's attachment, the source and the destination, which has written OLD_DATA."""
     owner, standby = attach_with_standby(cluster)
     source = ScriptedGuest(exit_stack, owner, "nbd")
     source.write_data(0, bytes(BLOCK_SIZE))
@@ -657,6 +655,14 @@ def test_terminated_destination_that_has_written_spares_resumed_source(start_clu
     source.migrate_to(destination, cluster.directory)
     destination.write_data(0, OLD_DATA)
     cluster.run("volume", "limit", "vol0", "--iops", 2)
+    return owner, source, destination
+
+
+@pytest.mark.parametrize("fault", ["limit", "outage", "partition"])
+def test_terminated_destination_that_has_written_spares_resumed_source(start_cluster, exit_stack, fault):
+    write_count = 40  # QEMU sends 16 at a time.
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=fault == "partition")
+    owner, source, destination = migrate_and_limit_iops(cluster, exit_stack)
     if fault == "outage":
         cluster.run("cluster", "kill", "host1")
     if fault == "partition":
@@ -758,13 +764,7 @@ def test_terminated_destination_spares_a_source_with_a_single_write(cluster, exi
 
 def test_stalled_destination_spares_the_successor_of_its_resumed_source(start_cluster, exit_stack):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
-    owner, standby = attach_with_standby(cluster)
-    source = ScriptedGuest(exit_stack, owner, "nbd")
-    source.write_data(0, bytes(BLOCK_SIZE))
-    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
-    source.migrate_to(destination, cluster.directory)
-    destination.write_data(0, OLD_DATA)
-    cluster.run("volume", "limit", "vol0", "--iops", 2)
+    owner, source, destination = migrate_and_limit_iops(cluster, exit_stack)
     offset = submit_writes_and_terminate(destination)
     destination.process.send_signal(signal.SIGSTOP)
     cluster.run("volume", "limit", "vol0", "--iops", 0)  # Its host then has no write of it.

@@ -13,6 +13,8 @@ OPEN_BUGS = [
      "servers that are short of CPU time, with equal limits that their disks share, can be ejected"),
     ("overload_test", "OverloadTest.DISABLED_ManyBusyVolumesShareAServersCpu",
      "30 volumes that overload a server's CPU raise a quiet volume's p99 above 300 ms"),
+    ("overload_test", "BurstTest.DISABLED_LatencyRisesOnTwelveDisks",
+     "replicas are ejected when the latency of 12 independent disks per server rises gradually to 300 ms"),
     ("overload_test", "LossyLinkTest.DISABLED_LossOnBothPaths",
      "15% packet loss on both paths causes waits of over 2 s"),
     ("overload_test", "ForeignQueueTest.DISABLED_HungWriteBesideASurvivorOfOverOneSecond",

@@ -22,12 +22,6 @@ def cluster(start_cluster):
     return start_cluster(servers=2, hosts=2)
 
 
-@pytest.fixture
-def attachment(cluster):
-    cluster.create_volume("vol0", "1G")
-    return attach_volume(cluster, "host0")
-
-
 def get_nbd_address(attachment):
     return {"type": "unix", "path": attachment["nbd_uri"].split("socket=")[1]}
 

@@ -37,5 +37,14 @@ TEST(BurstTest, GraduallyRisingLatencyIsNotTakenForAQueue) {
       {.latency = {100ms, 300ms}, .duration = 4s, .seed = 240, .ramp_duration = 1s, .disk_count = 4});
 }
 
+// Open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
+TEST(BurstTest, DISABLED_LatencyRisesOnTwelveDisks) {
+  ExpectBurstIsServed({.latency = {280ms, 300ms},
+                       .slow_server_count = 1,
+                       .duration = 4s,
+                       .ramp_duration = 300ms,
+                       .disk_count = 12});
+}
+
 }  // namespace
 }  // namespace sidewinder
