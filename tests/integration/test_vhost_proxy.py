@@ -58,15 +58,15 @@ def start_slow_migration(cluster, source, destination):
     start_slow_transfer(source, lambda: source.start_migration(destination, cluster.directory))
 
 
-def start_migration_with_logged_read(cluster, exit_stack, suite):
-    """Returns the source and the destination of a running migration, in which slot 1 has read NEW_DATA."""
+def start_migration_with_logged_read(cluster, exit_stack, suite="bookworm"):
+    """Returns the owner's attachment, the source, whose slot 1 has read NEW_DATA, and the destination."""
     owner, standby = attach_with_standby(cluster)
     source = start_qemu(exit_stack, owner, suite=suite)
     destination = start_qemu(exit_stack, standby, "-incoming", "defer", suite=suite)
     source.write_data(0, NEW_DATA)
     start_slow_migration(cluster, source, destination)
     assert source.read_data(slot=1) == NEW_DATA
-    return source, destination
+    return owner, source, destination
 
 
 def complete_transfer(source):
@@ -223,7 +223,7 @@ def test_first_start_waits_for_a_daemon_only_beside_a_peer(cluster, exit_stack, 
 
 @pytest.mark.parametrize("suite", SUITES)
 def test_dirty_log_survives_restarts(cluster, exit_stack, suite):
-    source, destination = start_migration_with_logged_read(cluster, exit_stack, suite)
+    _, source, destination = start_migration_with_logged_read(cluster, exit_stack, suite)
     for host in ("host0", "host1", "host0"):
         cluster.run("cluster", "kill", host)
         cluster.run("cluster", "start", host)
@@ -296,12 +296,7 @@ def test_save_is_restored_on_another_host_only_if_its_log_was_read(cluster, exit
 def test_lost_log_is_detected_without_contact_between_the_hosts(start_cluster, exit_stack):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     cluster.run("cluster", "partition", "host0", "host1")
-    owner, standby = attach_with_standby(cluster)
-    source = start_qemu(exit_stack, owner)
-    destination = start_qemu(exit_stack, standby, "-incoming", "defer")
-    source.write_data(0, NEW_DATA)
-    start_slow_migration(cluster, source, destination)
-    assert source.read_data(slot=1) == NEW_DATA
+    owner, source, destination = start_migration_with_logged_read(cluster, exit_stack)
     source.run_qtest("writeb", source._USED_RING + 0xFFF, 1)
     stop_host_and_proxies(cluster, action="kill")
     complete_transfer(source)
@@ -391,7 +386,7 @@ def test_guest_that_was_paused_before_its_reconnect_completes_its_migration(clus
                                                                             is_upgrade):
     if is_upgrade:
         replace_host(cluster, "host0", get_released_executable("bb4060c"))
-    source, destination = start_migration_with_logged_read(cluster, exit_stack, suite)
+    _, source, destination = start_migration_with_logged_read(cluster, exit_stack, suite)
     cluster.run("cluster", "stop", "host0") if is_upgrade else stop_host_and_proxies(cluster)
     source.run_qmp("stop")
     cluster.run("cluster", "start", "host0")
@@ -446,12 +441,7 @@ def test_guest_survives_an_upgrade_and_a_downgrade(cluster, exit_stack, attachme
 @pytest.mark.parametrize("released_host", ["host0", "host1"])
 def test_guest_migrates_to_and_from_a_released_host(cluster, exit_stack, released_host):
     replace_host(cluster, released_host, get_released_executable("bb4060c"))
-    owner, standby = attach_with_standby(cluster)
-    source = start_qemu(exit_stack, owner)
-    destination = start_qemu(exit_stack, standby, "-incoming", "defer")
-    source.write_data(0, NEW_DATA)
-    start_slow_migration(cluster, source, destination)
-    assert source.read_data(slot=1) == NEW_DATA
+    _, source, destination = start_migration_with_logged_read(cluster, exit_stack)
     restart_node(cluster, "host1" if released_host == "host0" else "host0")
     complete_migration(source, destination)
     source.kill()
