@@ -193,7 +193,9 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         event_times = {kind: read_event_times(cluster, kind, meter.phases[phase].start_unix_seconds)
                        for kind, phase in (("replica_ejected", "freeze"), ("replica_rejoined", "resync"))}
         shared_server = cluster.list_servers()[SHARED_SERVER]
-        if resync.is_healthy:
+        # A move takes a replica off the shared server.
+        move_count = len(cluster.run_json("events", "--kind", "replica_move_started"))
+        if resync.is_healthy and move_count == 0:
             read_back_from_shared_server(scenario)
         else:
             load.read_back()
@@ -214,6 +216,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         summary.add_rate_target(phase, meter.phases[phase].goodput_iops,
                                 arguments.rate * (arguments.burst_factor if arguments.survivor_burst else 1))
     add_state_requirements(summary, scenario, violations, ejections)
+    summary.add_requirement("automatic moves", move_count)
     if arguments.survivor_burst:
         summary.add_figure("from the thaw until the burst ends, s", resync.burst_seconds)
     summary.add_requirement("resyncs that reached --heal-timeout-seconds", int(not resync.is_healthy))

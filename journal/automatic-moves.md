@@ -99,6 +99,21 @@ and four or five moves were made. A resize, an attach and a deletion during the 
 - A move whose copy had not started showed "0 B remaining". It now shows its source's allocated space.
 - A disk that is not overcommitted is left at 97% and raises `DISK_FULL`, beside disks at 32%. No write can fail there, so that stays until snapshots make it matter.
 
+## Moves in the mass freeze (open)
+
+`bench/mass_freeze.py --data-directory /var/tmp --freeze-seconds 15 --steady-seconds 5 --peer-servers 8` puts 216 disk files on one virtual disk. Three runs alternated with 2.0.1:
+
+| Build | Longest wait, s | From the thaw until healthy, s |
+| --- | --- | --- |
+| 2.0.1 | 0.96; 1.71; **15.3**, with two good replicas ejected | 11.9; 11.6; 12.3 |
+| 9e92b03 | no result; 0.56; no result | not within 57 s, while the hypervisor withheld 319 CPU seconds; 10.6; about 12 |
+
+The third run of the new code hung in its last step, which kills the peers and reads from the thawed server alone. Six more runs of the new code, with its events printed, showed why. Three made no move, and waited 0.53, 0.54 and 1.32 s.
+The other three moved at least 2, 5 and 7 replicas off "overloaded" disks, some of them off that server, and hung in the same step. They were also the three with the slowest resyncs.
+
+Two causes are likely, and neither is tested. The time during a freeze and a resync counts as hot, so a move can start as soon as the repair ends. And an idle file of the same device has no queue, so it seems to answer twice as fast.
+The benchmark now fails on any move instead of hanging. The fix should take the disk's capacity from [one model of the device](overload-redesign.md).
+
 ## Not done
 
 - A host that cannot reach a server teaches only the affected volume. Its other volumes may each try that server once.
