@@ -176,6 +176,7 @@ def test_replica_that_only_its_host_cannot_reach_is_replaced(cluster, client):
 def test_replica_on_a_full_disk_is_replaced(start_cluster):
     cluster = start_cluster(servers=4, disks_per_server=1, disk_size="64M",
                             set=["controller.rebuild_delay=3s"])
+    cluster.run("server", "pause-moves")  # Moving "first" would free the space before the repair.
     data = b"d" * (32 << 20)
     for name, peer in (("first", "server1"), ("second", "server2")):
         cluster.create_volume(name, "32M", ("server0", peer))
