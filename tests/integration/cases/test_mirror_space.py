@@ -45,7 +45,9 @@ def is_in_sync(cluster, server):
 @pytest.fixture
 def small_cluster(start_cluster):
     """Its bandwidth makes the comparison of a full disk last 10 s."""
-    return start_cluster(servers=3, hosts=1, disks_per_server=1, disk_size="64M", server_bandwidth="25M")
+    cluster = start_cluster(servers=3, hosts=1, disks_per_server=1, disk_size="64M", server_bandwidth="25M")
+    cluster.run("server", "pause-moves")  # Full disks must stay full.
+    return cluster
 
 
 @pytest.mark.parametrize("restarts_host", [False, True])

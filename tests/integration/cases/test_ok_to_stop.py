@@ -17,6 +17,7 @@ def is_ok_to_stop(cluster, server):
 @pytest.mark.parametrize("awaits_heartbeat", [True, False])
 def test_peer_on_a_full_disk_does_not_count(start_cluster, awaits_heartbeat):
     cluster = start_cluster(servers=3, hosts=1, disks_per_server=1, disk_size="64M")
+    cluster.run("server", "pause-moves")  # vol0 must stay on the full disk.
     add_volume(cluster, "vol0", "16M")
     with connect_nbd(add_volume(cluster, "neighbor", "80M", ("server1", "server2"))) as client:
         fill_disks(client)
