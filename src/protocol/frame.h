@@ -102,7 +102,7 @@ struct FrameHeader {
   uint32_t request_id = 0;
   uint64_t offset = 0;
   uint64_t length = 0;
-  uint64_t sequence = 0;
+  uint64_t sequence = 0;  // A reply may have a TimeAccount here.
   WriteMark mark;
 
   ByteRange range() const { return {offset, length}; }

@@ -38,6 +38,7 @@ class DiskGroup {
   const std::vector<Member>& members() const { return members_; }
   SharedQueueState& shared_queue() { return shared_queue_; }
   ServerLag& server_lag() { return server_lag_; }
+  std::atomic<uint64_t>& stream_count() { return stream_count_; }
   Member& GetMember(uint32_t disk_index) { return members_.at(disk_index); }
 
   // Publishes a mounted disk. Fails if another disk has the same id.
@@ -70,6 +71,7 @@ class DiskGroup {
   std::atomic<double> background_fraction_;
   SharedQueueState shared_queue_;
   ServerLag server_lag_;
+  std::atomic<uint64_t> stream_count_;
   std::mutex registration_mutex_;
   WindowBudget background_budget_;
 };

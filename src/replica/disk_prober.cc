@@ -70,6 +70,11 @@ pb::ProgressReply DiskProber::PollProgress(const pb::ProgressRequest& request) {
   pb::ProgressReply reply;
   reply.set_read_idle_microseconds(get_idle_microseconds(ProbeKind::kRead));
   reply.set_write_idle_microseconds(get_idle_microseconds(ProbeKind::kDurableWrite));
+  if (const DeviceActivity& writes = disk_.GetActivity(ProbeKind::kDurableWrite);
+      writes.outstanding_count > 0) {
+    reply.set_write_stall_microseconds(
+        std::min<uint64_t>(reply.write_idle_microseconds(), GetWaitDuration(writes, loop_.GetTime()) / 1us));
+  }
   if (const MonotonicTime progress_time = disk_.GetFileSystemProgressTime(); progress_time != MonotonicTime{})
     reply.set_file_system_idle_microseconds(std::max<Duration>(loop_.GetTime() - progress_time, 0s) / 1us);
   return reply;

@@ -38,6 +38,7 @@ struct MountedDisk {
   RequestScheduler scheduler;
   CapacityMeter capacity;
   ResyncAdmission admission;
+  std::map<ReplicaId, RequestScheduler::StreamKey> stream_keys;
   std::map<ReplicaId, RangeSet> suspect_ranges;  // Those that have not been sent to a host yet.
 
   // Of successful requests.

@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <vector>
 
 #include "base/event_loop.h"
+#include "protocol/time_account.h"
 #include "replica/background_limiter.h"
 #include "replica/monitored_disk.h"
 #include "replica/stream_queue.h"
@@ -20,19 +22,24 @@ class RequestScheduler {
  public:
   using StreamKey = uint64_t;
 
-  struct StartedRequest {
+  struct RequestState {
     StreamKey stream_key;
     CreditClass credit_class;
-    MonotonicTime start_time;
-    uint64_t background_cost = 0;
+    uint64_t sequence;
+    uint64_t background_cost;
+    CpuWaitClock::Reading arrival;
+    CpuWaitClock::Reading start;  // Or when the store last freed space for it.
     std::optional<WriteServiceTracker::Handle> write;
   };
+  using StartedRequest = std::list<RequestState>::iterator;
   // Must lead to a later FinishRequest, even if the stream is removed, and must not call the scheduler.
   using StartHandler = absl::AnyInvocable<void(Frame request, const StartedRequest& started)>;
 
   // `has_waiting_write` is Store::HasWaitingWrite. Writes then wait here, where they are ordered fairly.
   RequestScheduler(EventLoop& loop, MonitoredDisk& disk, std::function<bool()> has_waiting_write,
                    DiskGroup& group, uint64_t disk_bandwidth);
+
+  ~RequestScheduler() { group_.stream_count() -= streams_.size(); }
 
   StreamKey AddStream(StartHandler start_handler);
   // Drops the stream's queued requests.
@@ -41,6 +48,10 @@ class RequestScheduler {
   // May start the request inside the call.
   void SubmitRequest(StreamKey stream_key, Frame request);
   void FinishRequest(const StartedRequest& started);
+
+  TimeAccount GetTimeAccount(const StartedRequest& started) const;
+  // Sets the fields about the stream's oldest write, and the token.
+  void ReportStream(StreamKey stream_key, pb::OverloadReport& report) const;
 
   Duration MeasureMaxWriteServiceTime() {
     return writes_.MeasureMaxServiceTime(disk_.window(), loop_.GetTime());
@@ -62,6 +73,7 @@ class RequestScheduler {
     MonotonicTime turn_start_time;
     uint64_t turn_length = 0;  // Consecutive requests of `last_class`.
     MonotonicTime last_request_time;
+    RateMeter started_cost;  // Of guest requests.
   };
 
   bool CanStart(const StreamState& stream, CreditClass credit_class) const;
@@ -82,7 +94,13 @@ class RequestScheduler {
   EventLoop& loop_;
   MonitoredDisk& disk_;
   const std::function<bool()> has_waiting_write_;
+  DiskGroup& group_;
   BackgroundLimiter limiter_;
+  CpuWaitClock clock_;
+  std::list<RequestState> started_requests_;  // In start order.
+  std::list<RequestState> unused_nodes_;
+  std::optional<StartedRequest> newest_write_;
+  MonotonicTime overtaking_start_time_;  // The latest start of a durable write that has succeeded.
   WriteServiceTracker writes_;
   StreamKey last_stream_key_ = 0;
   std::map<StreamKey, StreamState> streams_;

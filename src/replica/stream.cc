@@ -44,11 +44,14 @@ Stream::Stream(MountedDisk& disk, LocalReplica& replica, ReplyHandler reply_hand
     : disk_(disk),
       replica_(replica),
       reply_handler_(std::move(reply_handler)),
-      key_(disk.scheduler.AddStream(std::bind_front(&Stream::StartDiskRequest, this))) {}
+      key_(disk.scheduler.AddStream(std::bind_front(&Stream::StartDiskRequest, this))) {
+  disk.stream_keys[replica.id()] = key_;
+}
 
 Stream::~Stream() {
   *self_ = nullptr;
   disk_.admission.RemoveCandidate(replica_.id());
+  disk_.stream_keys.erase(replica_.id());
   disk_.scheduler.RemoveStream(key_);
   replica_.traffic().SetOutstandingCount(0, disk_.loop.GetTime());
   replica_.CloseStream();
@@ -81,7 +84,9 @@ void Stream::StartDiskRequest(Frame request, const RequestScheduler::StartedRequ
   auto finish = [&disk = disk_, self = self_, header = request.header, started,
                  is_write_back](absl::StatusOr<Buffer> data) {
     if (data.ok()) CountRequest(disk, header, is_write_back);
-    if (Stream* stream = *self) stream->AnswerDiskRequest(header, std::move(data));
+    FrameHeader reply = header;
+    SetTimeAccount(reply, disk.scheduler.GetTimeAccount(started));
+    if (Stream* stream = *self) stream->AnswerDiskRequest(reply, std::move(data));
     disk.scheduler.FinishRequest(started);
   };
   StartStoreOperation(*disk_.store, replica_, std::move(request), std::move(finish));

@@ -8,8 +8,8 @@ namespace sidewinder {
 namespace {
 
 // Returns the position after the last write that `request` must follow, or the beginning if there is none.
-std::deque<Frame>::const_iterator FindEarliestPosition(const std::deque<Frame>& queue,
-                                                       const FrameHeader& request) {
+std::deque<QueuedRequest>::const_iterator FindEarliestPosition(const std::deque<QueuedRequest>& queue,
+                                                               const FrameHeader& request) {
   if (!request.IsWrite()) return queue.begin();
   const auto is_overlapping_write = [&request](const Frame& queued) {
     return queued.header.IsWrite() && queued.header.range().Overlaps(request.range());
@@ -19,10 +19,10 @@ std::deque<Frame>::const_iterator FindEarliestPosition(const std::deque<Frame>& 
 
 }  // namespace
 
-void StreamQueue::Push(Frame request) {
+void StreamQueue::Push(QueuedRequest request) {
   const CreditClass credit_class = GetCreditClass(request.header);
   if (credit_class == CreditClass::kWrite) {
-    std::deque<Frame>& background = GetQueue(CreditClass::kBackground);
+    std::deque<QueuedRequest>& background = GetQueue(CreditClass::kBackground);
     const auto position = FindEarliestPosition(background, request.header);
     if (position != background.begin()) {
       CountRareBranch("replica.guest_write_behind_background_write");
@@ -36,16 +36,28 @@ void StreamQueue::Push(Frame request) {
 const FrameHeader* StreamQueue::Peek(CreditClass credit_class) const {
   if (GetQueue(credit_class).empty()) return nullptr;
   const FrameHeader& request = GetQueue(credit_class).front().header;
-  const std::deque<Frame>& guest_writes = GetQueue(CreditClass::kWrite);
+  const std::deque<QueuedRequest>& guest_writes = GetQueue(CreditClass::kWrite);
   if (request.IsBackground() && FindEarliestPosition(guest_writes, request) != guest_writes.begin()) {
     return nullptr;
   }
   return &request;
 }
 
-Frame StreamQueue::Pop(CreditClass credit_class) {
-  std::deque<Frame>& queue = GetQueue(credit_class);
-  Frame request = std::move(queue.front());
+const QueuedRequest* StreamQueue::FindOldestGuestWrite() const {
+  const QueuedRequest* oldest = nullptr;
+  for (const CreditClass credit_class : {CreditClass::kWrite, CreditClass::kBackground}) {
+    const auto& queue = GetQueue(credit_class);
+    const auto write =
+        std::ranges::find(queue, false, [](const Frame& entry) { return entry.header.IsBackground(); });
+    if (write != queue.end() && (oldest == nullptr || write->arrival.time < oldest->arrival.time))
+      oldest = &*write;
+  }
+  return oldest;
+}
+
+QueuedRequest StreamQueue::Pop(CreditClass credit_class) {
+  std::deque<QueuedRequest>& queue = GetQueue(credit_class);
+  QueuedRequest request = std::move(queue.front());
   queue.pop_front();
   while (credit_class == CreditClass::kBackground && !queue.empty() && !queue.front().header.IsBackground()) {
     GetQueue(CreditClass::kWrite).push_back(std::move(queue.front()));

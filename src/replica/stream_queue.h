@@ -5,31 +5,40 @@
 
 #include "protocol/credits.h"
 #include "protocol/frame.h"
+#include "replica/cpu_wait_clock.h"
 
 namespace sidewinder {
+
+struct QueuedRequest : Frame {
+  CpuWaitClock::Reading arrival;
+};
 
 // The disk requests of one stream that have not started, in one FIFO per credit class other than kControl.
 // Overlapping writes leave in arrival order, whatever their class. The stream's credits bound the size.
 class StreamQueue {
  public:
-  void Push(Frame request);
+  void Push(QueuedRequest request);
 
   // Returns null if no request of the class may start.
   const FrameHeader* Peek(CreditClass credit_class) const;
-  // Requires that Peek returns a request.
   size_t GetLength(CreditClass credit_class) const { return GetQueue(credit_class).size(); }
-  Frame Pop(CreditClass credit_class);
+  // Returns null if there is none.
+  const QueuedRequest* FindOldestGuestWrite() const;
+  // Requires that Peek returns a request.
+  QueuedRequest Pop(CreditClass credit_class);
 
   bool HasBackgroundRequest() const { return !GetQueue(CreditClass::kBackground).empty(); }
 
  private:
-  std::deque<Frame>& GetQueue(CreditClass credit_class) { return queues_[static_cast<size_t>(credit_class)]; }
-  const std::deque<Frame>& GetQueue(CreditClass credit_class) const {
+  std::deque<QueuedRequest>& GetQueue(CreditClass credit_class) {
+    return queues_[static_cast<size_t>(credit_class)];
+  }
+  const std::deque<QueuedRequest>& GetQueue(CreditClass credit_class) const {
     return queues_[static_cast<size_t>(credit_class)];
   }
 
   // The background queue also holds, never at its front, the guest writes that wait for a write in it.
-  std::array<std::deque<Frame>, 3> queues_;
+  std::array<std::deque<QueuedRequest>, 3> queues_;
 };
 
 }  // namespace sidewinder
