@@ -12,6 +12,15 @@ bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host) {
   return host == volume.owner_host() || host == volume.standby_host();
 }
 
+absl::Status RequireApiRole(const grpc::ServerContextBase& call, std::string_view method) {
+  constexpr auto kOrchestratorMethods = std::to_array<std::string_view>(
+      {"CreateVolume", "AttachVolume", "HandOverVolume", "DetachVolume", "DeleteVolume", "ResizeVolume",
+       "SetVolumeLimits", "CancelRequest", "GetVolume", "ListVolumes", "ListServers", "ListHosts",
+       "GetStatus", "ListEvents"});
+  if (std::ranges::count(kOrchestratorMethods, method) == 0) return RequireRole(call, {Role::kAdmin});
+  return RequireRole(call, {Role::kAdmin, Role::kOrchestrator});
+}
+
 AccessAuthority::AccessAuthority(std::unique_ptr<GrantKeys> keys, const FleetCache& cache)
     : cache_(cache), keys_(std::move(keys)), thread_([this] { return Refresh(); }) {}
 

@@ -4,11 +4,16 @@
 #include "controller/periodic_thread.h"
 #include "controller/storage/fleet_cache.h"
 #include "policy/grants.h"
+#include "service/rpc.h"
 
 namespace sidewinder {
 
 // True for the volume's owner and its standby.
 bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host);
+
+// Admits the role admin to every `method` of the admin API, and the role orchestrator to those that manage
+// volumes or read the cluster's state.
+absl::Status RequireApiRole(const grpc::ServerContextBase& call, std::string_view method);
 
 // Signs grants for hosts, and distributes grants and revocations through heartbeats. Also keeps this
 // process's RevocationList equal to etcd's. In plaintext there are no grants. Thread-safe.

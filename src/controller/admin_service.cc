@@ -25,12 +25,12 @@ absl::StatusOr<admin::Volume> CreateBoundVolume(const ControllerContext& context
   return volume;
 }
 
-// Defines the handler of one method. `expression` sees `context` and `request`, and runs only for the admin
-// role.
+// Defines the handler of one method. `expression` sees `context` and `request`, and runs only for the
+// roles that RequireApiRole admits.
 #define SW_ADMIN_METHOD(Method, Request, Reply, expression)                                                  \
   grpc::Status Method(grpc::ServerContext* call, const admin::Request* input, admin::Reply* reply)           \
       override {                                                                                             \
-    return HandleCall(*call, *input, reply,                                                                  \
+    return HandleCall(#Method, *call, *input, reply,                                                         \
                       [](const ControllerContext& context, [[maybe_unused]] const admin::Request& request) { \
                         return expression;                                                                   \
                       });                                                                                    \
@@ -101,10 +101,10 @@ class AdminService final : public admin::AdminService::Service {
 
  private:
   template <typename Request, typename Reply, typename Operation>
-  grpc::Status HandleCall(const grpc::ServerContext& call, const Request& request, Reply* reply,
-                          Operation run) {
+  grpc::Status HandleCall(std::string_view method, const grpc::ServerContext& call, const Request& request,
+                          Reply* reply, Operation run) {
     absl::Status status = context_.access.RefreshRevocationList();
-    status.Update(RequireRole(call, {Role::kAdmin}));
+    status.Update(RequireApiRole(call, method));
     status.Update(session_.CheckNodeAccess());  // It would report running nodes as down.
     if (!status.ok()) return ToGrpcStatus(status);
     ControllerContext context = context_;

@@ -327,6 +327,7 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
   findings.AddIf(!findings.HasFailed(kEtcdRestartUnconfirmed) && !CheckNamesCurrent(topology).ok(),
                  kEtcdRestartUnconfirmed);
   findings.AddIf(AreRebuildsSuspended(topology, policy), kRebuildsSuspended);
+  status.set_overcommit_ratio(policy.overcommit_ratio);
   const double provisioning_limit = policy.overcommit_ratio * status.capacity_bytes();
   findings.AddIf(status.provisioned_bytes() > kOvercommitWarningFraction * provisioning_limit,
                  kOvercommitHigh);

@@ -27,6 +27,7 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
   label.set_etcd_term_id(position.term_id());
   label.set_etcd_revision(position.revision());
   label.set_volume_name(layout.name());
+  if (layout.is_disk_serial_explicit()) label.set_explicit_disk_serial(layout.disk_serial());
   label.set_size_bytes(layout.size_bytes());
   label.set_layout_revision(layout.revision());
   label.set_iops_limit(layout.iops_limit());

@@ -5,6 +5,7 @@
 #include "policy/restore.h"
 #include "policy/restore_progress.h"
 #include "policy/restored_layout.h"
+#include "policy/serial_assignment.h"
 #include "protocol/messages.h"
 #include "protocol/replica_label.h"
 
@@ -96,6 +97,8 @@ std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<
     pb::VolumeLayout layout;
     layout.set_volume_id(volume_id);
     layout.set_name(label.volume_name());
+    if (ValidateDiskSerial(label.explicit_disk_serial()).ok())
+      SetExplicitDiskSerial(layout, label.explicit_disk_serial());
     pb::VolumeRecord& volume = volumes.emplace_back(MakeVolumeRecord(layout, /*unix_milliseconds=*/0));
     *volume.mutable_recovered_position() = GetLabelPosition(label);
   }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "policy/layout_changes.h"
 #include "protocol/disk_serial.h"
 
@@ -19,12 +20,26 @@ std::string MakeHashedSerial(const std::string& name) {
 
 }  // namespace
 
+absl::Status ValidateDiskSerial(const std::string& serial) {
+  if (serial.size() <= kMaxDiskSerialLength && ValidateName("serial", serial).ok()) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "serial={:?} is invalid; use 1 to {} letters, digits, '.', '_' or '-', starting with a letter or digit",
+      serial.substr(0, kMaxNameLength), kMaxDiskSerialLength));
+}
+
+void SetExplicitDiskSerial(pb::VolumeLayout& layout, const std::string& serial) {
+  if (serial.empty()) return;
+  layout.set_disk_serial(serial);
+  layout.set_is_disk_serial_explicit(true);
+}
+
 void InitializeDiskSerial(pb::VolumeLayout& layout) {
   if (layout.name().size() > kMaxDiskSerialLength) layout.set_disk_serial(MakeHashedSerial(layout.name()));
 }
 
 void ResolveDiskSerialCollision(pb::VolumeRecord& volume, std::span<const SharedVolume> host_volumes,
                                 uint64_t unix_milliseconds) {
+  if (volume.layout().is_disk_serial_explicit()) return;
   const std::string serial = GetDiskSerial(volume.layout());
   const auto has_same_serial = [&](const SharedVolume& other) {
     return other->layout().volume_id() != volume.layout().volume_id() &&

@@ -23,7 +23,7 @@ class LocalReplica {
   // Callers enforce these, so that the metadata fits into the store. Its other fields take under 512 bytes.
   static constexpr size_t kMaxStoreRecordRequestSize = 424;
   static constexpr size_t kMaxClearIntentRequestSize = 284;
-  static constexpr size_t kMaxLabelSize = 200;
+  static constexpr size_t kMaxLabelSize = 256;
   static_assert(kMaxStoreRecordRequestSize + kMaxClearIntentRequestSize + kMaxLabelSize + 512 <=
                 Store::kMaxMetadataSize);
 

@@ -25,8 +25,8 @@ thread_local RunningCall running_call;
 class CallCounter final : public grpc::Server::GlobalCallbacks {
   void PreSynchronousRequest(grpc::ServerContext* context) override {
     const std::optional<Identity> peer = GetPeerIdentity(*context);
-    // Controllers and administrators may stop any volume anyway, and run calls for many nodes at once.
-    if (!peer || peer->role == Role::kController || peer->role == Role::kAdmin) return;
+    // Controllers and API clients may stop any volume anyway, and run calls for many nodes at once.
+    if (!peer || peer->role == Role::kController || IsApiClient(peer->role)) return;
     std::atomic<int>& call_count = GetCallCount(*peer);
     running_call = {.caller_call_count = &call_count, .exceeds_limit = ++call_count > max_node_call_count};
     if (running_call.exceeds_limit) context->TryCancel();

@@ -172,7 +172,7 @@ absl::Status VerifyCredentials(const TlsConfig& tls, const std::optional<Identit
   X509_VERIFY_PARAM_set_auth_level(X509_STORE_get0_param(store.get()),
                                    SSL_CTX_get_security_level(system_defaults.get()));
   const int last_purpose =
-      summary.identity.role == Role::kAdmin ? X509_PURPOSE_SSL_CLIENT : X509_PURPOSE_SSL_SERVER;
+      IsApiClient(summary.identity.role) ? X509_PURPOSE_SSL_CLIENT : X509_PURPOSE_SSL_SERVER;
   for (const int purpose : {X509_PURPOSE_SSL_CLIENT, last_purpose}) {
     X509_STORE_set_purpose(store.get(), purpose);
     if (const absl::Status status = VerifyChain(pair.certificate, *store); !status.ok()) {

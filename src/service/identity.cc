@@ -5,8 +5,11 @@
 
 namespace sidewinder {
 namespace {
-constexpr std::array<std::string_view, 5> kRoleNames = {"host", "server", "controller", "admin", "etcd"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"host",  "server", "controller",
+                                                        "admin", "etcd",   "orchestrator"};
 }  // namespace
+
+bool IsApiClient(Role role) { return role == Role::kAdmin || role == Role::kOrchestrator; }
 
 std::string GetRoleName(Role role) { return std::string(kRoleNames[static_cast<size_t>(role)]); }
 

@@ -6,7 +6,7 @@
 
 namespace sidewinder {
 
-enum class Role { kHost, kServer, kController, kAdmin, kEtcd };
+enum class Role { kHost, kServer, kController, kAdmin, kEtcd, kOrchestrator };
 
 // What a certificate states: CN is `name` and OU is `role`.
 struct Identity {
@@ -15,6 +15,9 @@ struct Identity {
 
   bool operator==(const Identity&) const = default;
 };
+
+// True for the clients of the admin API, which serve no calls themselves.
+bool IsApiClient(Role role);
 
 std::string GetRoleName(Role role);
 std::optional<Role> ParseRole(std::string_view name);

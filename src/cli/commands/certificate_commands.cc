@@ -115,7 +115,7 @@ Command DefineCertificateCommand() {
            IssueNodeCertificate,
            {MakePositional("NAME", "Name of the node or administrator"),
             MakeOption("--role", kText, "What the holder may do")
-                .SetChoices({"host", "server", "controller", "admin", "etcd"})
+                .SetChoices({"host", "server", "controller", "admin", "orchestrator", "etcd"})
                 .SetRequired(),
             ca_directory, MakeOption("--output-directory", kPath, "Directory of the new files").SetRequired(),
             MakeOption("--address", kText, "IP address or DNS name of an etcd member; may be repeated")

@@ -12,6 +12,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/volume_output.h"
+#include "policy/serial_assignment.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -39,6 +40,10 @@ absl::Status CreateVolume(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::CreateVolumeRequest>(arguments);
   request.set_size_bytes(arguments.GetBytes("--size"));
   for (const std::string& server : arguments.GetCommaSeparated("--servers")) request.add_servers(server);
+  if (arguments.IsGiven("--serial")) {
+    request.set_disk_serial(arguments.GetText("--serial"));
+    SW_RETURN_IF_ERROR(ValidateDiskSerial(request.disk_serial()));
+  }
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::CreateVolume, request));
   return PrintVolume(arguments, volume,
                      fmt::format("Created volume {} of {} on {}.", volume.name(),
@@ -276,9 +281,11 @@ Command DefineVolumeCommand() {
       .name = "volume",
       .help = "Manage volumes",
       .subcommands = {
-          DefineSubcommand("create", "Create a volume that reads as zeroes", CreateVolume,
-                           {size, MakeOption("--servers", kText,
-                                             "Two servers, comma-separated; default: automatic placement")}),
+          DefineSubcommand(
+              "create", "Create a volume that reads as zeroes", CreateVolume,
+              {size,
+               MakeOption("--servers", kText, "Two servers, comma-separated; default: automatic placement"),
+               MakeOption("--serial", kText, "Serial number that a guest sees; default: from the name")}),
           DefineSubcommand(
               "attach", "Serve a volume on a host, and print how a guest connects", AttachVolume,
               AppendHypervisorOptions(

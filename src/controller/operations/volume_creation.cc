@@ -95,6 +95,7 @@ absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context
     for (int index = 0; index < request.servers_size(); ++index)
       placements[index].required_server = request.servers(index);
     pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes());
+    SetExplicitDiskSerial(layout, request.disk_serial());
     reservations.clear();
     SW_ASSIGN_OR_RETURN(reservations, context.reserver.ReserveReplicas(layout.volume_id(), placements));
     for (const Reservation& reservation : reservations) *layout.add_replicas() = reservation->location;
@@ -220,6 +221,7 @@ absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
 absl::StatusOr<admin::Volume> CreateVolume(const ControllerContext& context,
                                            const admin::CreateVolumeRequest& request) {
   SW_RETURN_IF_ERROR(ValidateVolumeSize(request.size_bytes()));
+  if (!request.disk_serial().empty()) SW_RETURN_IF_ERROR(ValidateDiskSerial(request.disk_serial()));
   if (!request.servers().empty() &&
       (request.servers_size() != 2 || request.servers(0) == request.servers(1))) {
     return absl::InvalidArgumentError(

@@ -454,6 +454,9 @@ TEST_F(RestoreTest, LargestLabelFits) {
     (*layout.add_replicas() = MakeTestLocation(index + 1, index)).set_retiring(true);
   position_.set_revision(INT64_MAX);
   EXPECT_LE(MakeReplicaLabel(layout, volume_, position_).ByteSizeLong(), 200);
+  layout.set_disk_serial(std::string(20, 's'));
+  layout.set_is_disk_serial_explicit(true);
+  EXPECT_LE(MakeReplicaLabel(layout, volume_, position_).ByteSizeLong(), 256);
 }
 
 TEST_F(RestoreTest, ReplicaOfARebootedServerIsUnreachableUntilItsVolumeIsVerified) {

@@ -121,7 +121,7 @@ TEST(ReplicaTableTest, LabelIsDurableAndNeverCreatesAReplica) {
   EXPECT_TRUE(absl::IsNotFound(server.CallService(&DiskService::SetReplicaLabel, request)));
   server.OpenNewReplica(1);
   EXPECT_TRUE(server.CallService(&DiskService::SetReplicaLabel, request).ok());
-  request.set_label(std::string(201, 'x'));
+  request.set_label(std::string(LocalReplica::kMaxLabelSize + 1, 'x'));
   EXPECT_TRUE(absl::IsInvalidArgument(server.CallService(&DiskService::SetReplicaLabel, request)));
   server.RestartProcess();
   EXPECT_EQ(server.service().ListReplicas().at(0).label(), "vol0");
