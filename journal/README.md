@@ -51,6 +51,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Pacing resyncs, guests and long requests](resync-pacing.md)
 - [How much work a server keeps at a device](device-window.md)
 - [Telling overload from a stall](overload.md)
+- [Admitting requests by completions](admission.md)
 - [Why a nearly full disk collapses](overload-collapse.md)
 - [The saturation grid before the redesign](saturation-baseline.md)
 - [Where the time goes in the mass freeze](time-breakdown.md)

@@ -27,6 +27,7 @@ class RateLimiter final : public BlockDevice {
   uint64_t GetDelayedRequestCount() const { return delayed_request_count_; }
 
   uint64_t GetSize() const override { return device_.GetSize(); }
+  bool IsBacklogged() const override { return device_.IsBacklogged(); }
   void Read(ByteRange range, ResultCallback<BufferList> callback) override;
   void Write(uint64_t offset, Buffer data, StatusCallback callback) override;
   void WriteZeroes(ByteRange range, StatusCallback callback) override;

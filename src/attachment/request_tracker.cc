@@ -44,6 +44,7 @@ Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_c
     if (!status.ok() && absl::IsAborted(status)) return aborted_callbacks_.push_back(std::move(callback));
     const Duration latency = loop_.GetTime() - request.start_time;
     loop_.RecordLatency(this, latency);
+    admission_window_.RecordCompletion(loop_.GetTime());
     if (request.counters != nullptr)
       request.counters->RecordRequest(request.byte_count, latency, status.ok());
     callback(std::move(result));

@@ -26,6 +26,10 @@ class BlockDevice {
   // May grow between calls.
   virtual uint64_t GetSize() const = 0;
 
+  // True while a further request would only wait in a queue. A client with outstanding requests then leaves
+  // new ones in the guest, where they cost no CPU time, and asks again after each of its completions.
+  virtual bool IsBacklogged() const { return false; }
+
   virtual void Read(ByteRange range, ResultCallback<BufferList> callback) = 0;
   // `data` must be a private copy of guest memory. Success means durable.
   virtual void Write(uint64_t offset, Buffer data, StatusCallback callback) = 0;

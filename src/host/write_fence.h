@@ -18,6 +18,7 @@ class WriteFence final : public BlockDevice {
   void SetDefaultProcess(uint64_t guest_id) { default_guest_id_ = guest_id; }
 
   uint64_t GetSize() const override { return device_.GetSize(); }
+  bool IsBacklogged() const override { return device_.IsBacklogged(); }
   void Read(ByteRange range, ResultCallback<BufferList> callback) override {
     device_.Read(range, std::move(callback));
   }

@@ -41,6 +41,13 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   uint64_t GetSize() const override { return context_.layout().size_bytes(); }
 
+  // Beside a replica without a queue, a bound would hide that replica's capacity.
+  bool IsBacklogged() const override {
+    const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+    const ReplicaMask backlogged_mask = context_.replicas.GetMask(&Replica::IsBacklogged);
+    return in_sync_mask != 0 && (in_sync_mask & ~backlogged_mask) == 0;
+  }
+
   void Read(ByteRange range, ResultCallback<BufferList> callback) override {
     AdmitRequest(read_gate_, &RequestGate::undecided_requests, std::move(callback),
                  [this, range](MonotonicTime arrival_time, auto done) {

@@ -17,6 +17,16 @@ Replica::Replica(MirrorContext& context, pb::ReplicaLocation location, int slot)
       context_(context),
       location_(std::move(location)) {}
 
+// A starved server cannot report its lag. A slow device leaves its server time to answer polls.
+bool Replica::IsBacklogged() const {
+  constexpr Duration kMinSilence = 100ms;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  const Duration oldest_age =
+      std::max(link.GetOldestRequestAge(CreditClass::kWrite), link.GetOldestRequestAge(CreditClass::kRead));
+  return health.GetServerLag(current_time) > 0s ||
+         std::min(oldest_age, current_time - health.last_reply_time()) > kMinSilence;
+}
+
 void Replica::Advance() {
   if (!is_lost_) link.Advance();
   if (IsRolledBack() && !is_rollback_reported_)

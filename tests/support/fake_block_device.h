@@ -22,6 +22,7 @@ class FakeBlockDevice final : public BlockDevice {
   };
 
   uint64_t GetSize() const override { return size; }
+  bool IsBacklogged() const override { return is_backlogged; }
 
   void Read(ByteRange range, ResultCallback<BufferList> callback) override {
     SW_CHECK(range.length <= kMaxTransferSize);
@@ -49,6 +50,7 @@ class FakeBlockDevice final : public BlockDevice {
   }
 
   uint64_t size = kGiB;
+  bool is_backlogged = false;
   std::vector<ByteRange> allocated_ranges;
   std::deque<Request> requests;
 

@@ -58,10 +58,13 @@ virtio_blk_config VirtioBlockDevice::GetConfig() const {
           .write_zeroes_may_unmap = 1};
 }
 
-bool VirtioBlockDevice::CanStartRequest() const {
+bool VirtioBlockDevice::CanStartRequest() {
   // One request may exceed the byte limit.
-  return request_count_ < BlockDevice::kMaxClientRequestCount &&
-         byte_count_ < BlockDevice::kMaxClientByteCount;
+  const bool can_start = request_count_ < BlockDevice::kMaxClientRequestCount &&
+                         byte_count_ < BlockDevice::kMaxClientByteCount &&
+                         (request_count_ == 0 || !device_.IsBacklogged());
+  has_refused_request_ |= !can_start;
+  return can_start;
 }
 
 absl::StatusOr<VirtioBlockDevice::Command> VirtioBlockDevice::ValidateRange(uint32_t type, uint64_t sector,
@@ -158,10 +161,9 @@ void VirtioBlockDevice::StartRequest(const GuestMemory& memory, GuestBuffer& inp
 }
 
 void VirtioBlockDevice::ReleaseRequest(uint64_t byte_count) {
-  const bool was_full = !CanStartRequest();
   --request_count_;
   byte_count_ -= byte_count;
-  if (was_full && CanStartRequest()) loop_.Post(scope_.Bind([this] { resume_callback_(); }));
+  if (std::exchange(has_refused_request_, false)) loop_.Post(scope_.Bind([this] { resume_callback_(); }));
 }
 
 }  // namespace sidewinder::vhost_user

@@ -22,13 +22,13 @@ class VirtioBlockDevice {
 
   using PartCallback = absl::AnyInvocable<void(const absl::StatusOr<BufferList>& result, bool has_next_part)>;
 
-  // `resume_callback` runs when CanStartRequest has become true again.
+  // `resume_callback` runs when CanStartRequest may have become true again.
   VirtioBlockDevice(EventLoop& loop, BlockDevice& device, std::string serial, Task resume_callback);
 
   static absl::Status CheckQueueIndex(uint32_t queue_index);
   virtio_blk_config GetConfig() const;
 
-  bool CanStartRequest() const;
+  bool CanStartRequest();
   // Call it at the end of each connection.
   void CancelHeldRequests() { device_.CancelClientRequests(this); }
 
@@ -59,6 +59,7 @@ class VirtioBlockDevice {
   Task resume_callback_;
   size_t request_count_ = 0;
   uint64_t byte_count_ = 0;
+  bool has_refused_request_ = false;
   CallbackScope scope_;
 };
 

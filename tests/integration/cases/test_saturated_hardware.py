@@ -60,7 +60,6 @@ def test_thaw_on_a_nearly_full_shared_device_heals(exit_stack, tmp_path):
 
 
 @pytest.mark.skipif(len(CPUS) < 4, reason="needs two CPUs for the cluster and two for the load")
-@known_bug("hosts admit requests whatever the completion rate, and so starve servers on the same CPUs")
 def test_goodput_holds_when_hosts_and_servers_overload_their_cpus(start_cluster, start_load, exit_stack):
     exit_stack.callback(os.sched_setaffinity, 0, CPUS)
     os.sched_setaffinity(0, CPUS[:2])

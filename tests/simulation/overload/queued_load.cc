@@ -26,8 +26,13 @@ void QueuedLoad::Advance(bool is_active) {
     }
   }
   max_backlog_ = std::max(max_backlog_, GetBacklog());
-  for (; !due_times_.empty() && requests_.size() < config_.depth; due_times_.pop_front())
-    SubmitRequest(due_times_.front());
+  for (; !due_times_.empty() && CanSubmitRequest(); due_times_.pop_front()) SubmitRequest(due_times_.front());
+}
+
+// As a front end does.
+bool QueuedLoad::CanSubmitRequest() const {
+  return requests_.empty() ||
+         (requests_.size() < config_.depth && !guest_.attachments().front()->device().IsBacklogged());
 }
 
 void QueuedLoad::SubmitRequest(MonotonicTime due_time) {

@@ -33,6 +33,7 @@ class QueuedLoad {
   Duration GetLongestWait();
 
  private:
+  bool CanSubmitRequest() const;
   void SubmitRequest(MonotonicTime due_time);
 
   Scheduler& scheduler_;

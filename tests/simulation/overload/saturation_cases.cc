@@ -154,8 +154,8 @@ OverloadResult RunDeviceLoadSeries(const WorldConfig& config, const std::vector<
   });
 }
 
-// 24 hosts and two servers share one core. Their disks have the reference burst's tail. `depth` stands
-// for the front end's admission limit, and the rest of a backlog waits in the guest at no cost.
+// 24 hosts and two servers share one core. Their disks have the reference burst's tail. `depth` bounds
+// a guest's outstanding requests, and the rest of a backlog waits in the guest at no cost.
 OverloadResult RunCpuLoadSeries(uint64_t seed, size_t depth) {
   return RunSeries({.seed = seed, .disks_per_server = 2, .host_count = 24, .volume_count = 24}, "IOPS",
                    {300, 600, 1200, 4000}, [depth](LoadedCluster& cluster, int rate) {

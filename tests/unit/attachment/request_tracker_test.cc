@@ -51,6 +51,30 @@ TEST_F(RequestTrackerTest, HoldsAbortedRequest) {
   EXPECT_TRUE(absl::IsAborted(write_status));
 }
 
+TEST_F(RequestTrackerTest, AdmitsTheCompletionsOfASecondToABackloggedDevice) {
+  const auto fill_window = [this] {
+    while (!tracker.IsBacklogged() && device.requests.size() < 10000) tracker.Read({0, 4096}, [](auto) {});
+    return device.requests.size();
+  };
+  device.is_backlogged = true;
+  EXPECT_EQ(fill_window(), 32);
+  for (int index = 0; index < 2000; ++index) {
+    scheduler.RunFor(5ms);
+    std::exchange(device.requests.front().complete, nullptr)(absl::OkStatus());
+    device.requests.pop_front();
+    fill_window();
+  }
+  EXPECT_NEAR(device.requests.size(), 32 + 200, 2);
+  device.CompleteRequests();
+  scheduler.RunFor(1s);
+  EXPECT_EQ(fill_window(), 32);
+  device.is_backlogged = false;
+  scheduler.RunFor(2s);
+  EXPECT_EQ(fill_window(), 4 * 32);
+  scheduler.RunFor(7s);
+  EXPECT_EQ(fill_window(), 10000);
+}
+
 TEST(RequestCountersTest, BucketEndsAreInclusive) {
   RequestCounters counters;
   for (const Duration latency : {0us, 64us, 65us, 128us, 129us, 3'600'000'000us})

@@ -175,6 +175,21 @@ TEST_F(TransmissionTest, LimitsOutstandingRequests) {
   EXPECT_EQ(client.input.size(), 20000 * sizeof(SimpleReply));
 }
 
+TEST_F(TransmissionTest, BackloggedDeviceGetsOneRequestOfEachConnection) {
+  device.is_backlogged = true;
+  SendRequests(ConnectSimple(), EncodeRequest(kWrite, 0, 512), 100);
+  SendRequests(ConnectSimple(), EncodeRequest(kRead, 0, 512), 100);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(device.requests.size(), 2);
+    device.CompleteRequests();
+    RunEvents();
+  }
+  device.is_backlogged = false;
+  device.CompleteRequests();
+  RunEvents();
+  EXPECT_EQ(device.requests.size(), 200 - 8);
+}
+
 TEST_F(TransmissionTest, ClientsThatStopReadingHoldBoundedMemoryAndBlockNoOtherClient) {
   constexpr size_t kClientCount = 4;
   constexpr size_t kReadCount = 5;

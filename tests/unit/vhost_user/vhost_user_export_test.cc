@@ -265,6 +265,18 @@ TEST_F(VhostUserExportTest, BoundsTheBytesAtTheDevice) {
   EXPECT_EQ(TakeDeviceRequests(8).size(), 8);
 }
 
+TEST_F(VhostUserExportTest, LeavesTheBacklogInTheGuest) {
+  thread_->Call([this] { device_.is_backlogged = true; });
+  for (uint16_t slot = 0; slot < 8; ++slot) queue_.AddRequest(slot, VIRTIO_BLK_T_OUT, 0, kDataSize);
+  for (int round = 0; round < 2; ++round) {
+    Requests requests = TakeDeviceRequests(1);
+    ASSERT_EQ(requests.size() + TakeDeviceRequests(0).size(), 1);
+    thread_->Call([&] { device_.is_backlogged = round == 0; });
+    Complete(requests[0]);
+  }
+  EXPECT_EQ(TakeDeviceRequests(6).size(), 6);
+}
+
 TEST_F(VhostUserExportTest, ReportsAResize) {
   int descriptors[2];
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors), 0);
