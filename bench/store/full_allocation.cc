@@ -30,7 +30,7 @@ std::vector<ExtentEntry> MakeShuffledEntries(const StoreState& state,
       throw std::runtime_error("--replica must name every replica of the disk");
     for (uint32_t index = 0; index < size->second / state.layout.extent_size; ++index)
       entries.push_back(
-          {.replica_number = replica_number, .logical_index = index, .valid_units = UINT64_MAX});
+          {.layer_number = replica.head->number, .logical_index = index, .valid_units = UINT64_MAX});
   }
   if (entries.size() > state.area.extents().front()) throw std::runtime_error("the replicas exceed the disk");
   std::ranges::shuffle(entries, std::mt19937_64());

@@ -12,6 +12,7 @@ namespace sidewinder {
 // Identifiers are random, non-zero and never reused.
 using VolumeId = uint64_t;
 using ReplicaId = uint64_t;
+using SnapshotId = uint64_t;
 using DiskId = uint64_t;
 using ClusterId = uint64_t;
 

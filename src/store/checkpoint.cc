@@ -4,6 +4,7 @@
 #include "base/status_macros.h"
 #include "fmt/core.h"
 #include "store/block_io.h"
+#include "store/layer_records.h"
 #include "store/partly_written_blocks.h"
 #include "store/ranges.h"
 #include "store/version_sums.h"
@@ -220,7 +221,7 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
   *checkpoint.mutable_reserved_extent_runs() = EncodeReservedArea(state.area);
   const uint64_t version_sum_count = std::min(state.layout.GetTablePageCount(), kMaxVersionSumCount) +
                                      std::min(state.area.GetVersionBlockCount(), kMaxVersionSumCount);
-  const uint64_t other_size = version_sum_count * kVersionSumSize +
+  const uint64_t other_size = EncodeLayers(state, checkpoint) + version_sum_count * kVersionSumSize +
                               checkpoint.reserved_extent_runs_size() / 2 * kRunSize +
                               state.area.log_block_count() * sizeof(uint32_t) +
                               state.layout.GetMaxRetainedBlockCount() * kRetainedBlockSize;
@@ -414,6 +415,7 @@ absl::Status LoadCheckpoint(StoreState& state) {
           fmt::format("the checkpoint's entry for replica_id={:016x} is invalid", message.replica_id()));
     }
   }
+  SW_RETURN_IF_ERROR(LoadLayers(state));
   SW_RETURN_IF_ERROR(DecodeReservedArea(checkpoint, state));
   if (checkpoint.version_table_block_count() <= state.area.GetVersionBlockCount()) return absl::OkStatus();
   return absl::DataLossError(

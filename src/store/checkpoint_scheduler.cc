@@ -4,6 +4,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kCheckpointDelay = 5s;
+constexpr Duration kAwaitedCheckpointDelay = 200ms;  // Lets the merges of a disk share their checkpoints.
 constexpr Duration kUnreadableRetryInterval = 5s;
 constexpr uint64_t kMinEpochSize = 16 * kMiB;
 // Scattered first writes change many table pages. A longer epoch keeps their share of the writes small.
@@ -49,6 +50,12 @@ void CheckpointScheduler::ReclaimSpace() {
     StartCheckpoint();
 }
 
+void CheckpointScheduler::AwaitCheckpoint(Task task) {
+  next_waiters_.push_back(std::move(task));
+  if (phase_ == Phase::kIdle && next_waiters_.size() == 1)
+    timer_.Start(kAwaitedCheckpointDelay, [this] { StartCheckpoint(); });
+}
+
 bool CheckpointScheduler::IsEpochFull() const {
   const uint64_t size_limit =
       std::max(kMinEpochSize, kJournalBytesPerTableByte * state_.extents.table().GetDirtySize());
@@ -62,6 +69,7 @@ bool CheckpointScheduler::IsEpochFull() const {
 void CheckpointScheduler::StartCheckpoint() {
   timer_.Cancel();
   phase_ = Phase::kWaitingForRecords;
+  waiters_ = std::exchange(next_waiters_, {});
   options_ = {.journal_epoch = journal_.StartEpoch(), .applied_sequence = sequences_.GetLastSequence()};
   pacer_ = JournalPacer(journal_.GetFreeDataSize(), journal_.GetUsedSize());
   relocations_.CancelIdleRelocations();
@@ -86,8 +94,11 @@ void CheckpointScheduler::FinishCheckpoint() {
   journal_.ReleaseOldEpochs();
   phase_ = Phase::kIdle;
   has_changed_ |= AllocateReservedArea(state_);
+  std::vector<Task> waiters = std::exchange(waiters_, {});
+  if (!next_waiters_.empty()) timer_.Start(kAwaitedCheckpointDelay, [this] { StartCheckpoint(); });
   if (has_changed_) HandleChange();
   ScheduleRetry();
+  for (Task& waiter : waiters) waiter();
   on_finished_();
 }
 

@@ -22,6 +22,8 @@ class CheckpointScheduler {
   bool HasSpaceForData() const;
   // Starts a checkpoint now, if none is running and it would free journal space or extents.
   void ReclaimSpace();
+  // Runs `task` after a checkpoint that starts after the call.
+  void AwaitCheckpoint(Task task);
   // Repeats the write-back of retained blocks and checksum pages for as long as there are any.
   void ScheduleRetry();
 
@@ -39,6 +41,8 @@ class CheckpointScheduler {
   RelocationPlanner& relocations_;
   Task on_finished_;
   Task on_damage_ = [] {};
+  std::vector<Task> next_waiters_;  // See AwaitCheckpoint.
+  std::vector<Task> waiters_;       // Of the running checkpoint.
   Timer timer_;
   Timer retry_timer_;
   Phase phase_ = Phase::kIdle;

@@ -6,13 +6,13 @@
 
 namespace sidewinder {
 
-absl::Status ExtentMap::IndexTable(std::span<const ReplicaNumber> replica_numbers) {
+absl::Status ExtentMap::IndexTable(std::span<const LayerNumber> layer_numbers) {
   // Logical index in the upper half and extent in the lower. Inserting in order leaves the tree's nodes full.
-  absl::flat_hash_map<ReplicaNumber, std::vector<uint64_t>> mappings;
-  for (const ReplicaNumber replica_number : replica_numbers) mappings[replica_number];
+  absl::flat_hash_map<LayerNumber, std::vector<uint64_t>> mappings;
+  for (const LayerNumber layer_number : layer_numbers) mappings[layer_number];
   for (ExtentIndex extent = 0; extent / kTableEntriesPerPage < table_.GetPageCount(); ++extent) {
     const ExtentEntry& entry = table_.GetEntry(extent);
-    if (entry.replica_number == 0) continue;
+    if (entry.layer_number == 0) continue;
     if (extent >= layout_.extent_count || entry.reserved_flags != 0 ||
         entry.logical_index >= kMaxVolumeSize / layout_.extent_size) {
       return absl::DataLossError(
@@ -21,35 +21,35 @@ absl::Status ExtentMap::IndexTable(std::span<const ReplicaNumber> replica_number
     }
     CountUnprotectedUnits(entry, 1);
     allocator_.ClaimExtent(extent);
-    const auto replica = mappings.find(entry.replica_number);
-    if (replica == mappings.end() || entry.valid_units == 0) {
+    const auto layer = mappings.find(entry.layer_number);
+    if (layer == mappings.end() || entry.valid_units == 0) {
       SetEntry(extent, {});
       allocator_.ReleaseExtent(extent);
     } else {
-      replica->second.push_back(uint64_t{entry.logical_index} << 32 | extent);
+      layer->second.push_back(uint64_t{entry.logical_index} << 32 | extent);
     }
   }
-  for (const ReplicaNumber replica_number : replica_numbers) {
-    IndexReplica(replica_number, std::move(mappings[replica_number]));
+  for (const LayerNumber layer_number : layer_numbers) {
+    IndexLayer(layer_number, std::move(mappings[layer_number]));
   }
   return absl::OkStatus();
 }
 
-void ExtentMap::IndexReplica(ReplicaNumber replica_number, std::vector<uint64_t> mappings) {
+void ExtentMap::IndexLayer(LayerNumber layer_number, std::vector<uint64_t> mappings) {
   if (mappings.empty()) return;
   std::ranges::sort(mappings);
-  auto& replica_extents = extents_[replica_number];
+  auto& layer_extents = extents_[layer_number];
   for (const uint64_t mapping : mappings) {
     const auto extent = static_cast<ExtentIndex>(mapping);
-    if (replica_extents.try_emplace(replica_extents.end(), mapping >> 32, extent)->second == extent) continue;
+    if (layer_extents.try_emplace(layer_extents.end(), mapping >> 32, extent)->second == extent) continue;
     CountRareBranch("store.duplicate_table_entry");
     SetEntry(extent, {});
     allocator_.ReleaseExtent(extent);
   }
 }
 
-absl::Status ExtentMap::ClaimExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent) {
-  const std::optional<ExtentIndex> previous_extent = FindExtent(replica_number, offset);
+absl::Status ExtentMap::ClaimExtent(LayerNumber layer_number, uint64_t offset, ExtentIndex extent) {
+  const std::optional<ExtentIndex> previous_extent = FindExtent(layer_number, offset);
   if (previous_extent == extent) return absl::OkStatus();
   if (extent / kTableEntriesPerPage < table_.GetPageCount() && GetValidUnits(extent) != 0) {
     CountRareBranch("store.replay_reused_extent");
@@ -64,29 +64,39 @@ absl::Status ExtentMap::ClaimExtent(ReplicaNumber replica_number, uint64_t offse
     SetValidUnits(*previous_extent, 0);
   }
   allocator_.ClaimExtent(extent);
-  MapExtent(replica_number, offset, extent);
+  MapExtent(layer_number, offset, extent);
   return absl::OkStatus();
 }
 
-std::optional<ExtentIndex> ExtentMap::FindExtent(ReplicaNumber replica_number, uint64_t offset) const {
-  const auto replica = extents_.find(replica_number);
-  if (replica == extents_.end()) return std::nullopt;
-  const auto mapping = replica->second.find(offset / layout_.extent_size);
-  if (mapping == replica->second.end()) return std::nullopt;
+std::optional<ExtentIndex> ExtentMap::FindExtent(LayerNumber layer_number, uint64_t offset) const {
+  const auto layer = extents_.find(layer_number);
+  if (layer == extents_.end()) return std::nullopt;
+  const auto mapping = layer->second.find(offset / layout_.extent_size);
+  if (mapping == layer->second.end()) return std::nullopt;
   return mapping->second;
 }
 
-ExtentIndex ExtentMap::AllocateExtent(ReplicaNumber replica_number, uint64_t offset) {
+ExtentIndex ExtentMap::AllocateExtent(LayerNumber layer_number, uint64_t offset) {
   const ExtentIndex extent = allocator_.AllocateExtent();
-  MapExtent(replica_number, offset, extent);
+  MapExtent(layer_number, offset, extent);
   return extent;
+}
+
+void ExtentMap::TransferExtent(ExtentIndex extent, LayerNumber layer_number) {
+  ExtentEntry entry = table_.GetEntry(extent);
+  if (const auto previous_extent = FindExtent(layer_number, entry.logical_index * layout_.extent_size))
+    SetValidUnits(*previous_extent, 0);
+  UnmapExtent(entry);
+  entry.layer_number = layer_number;
+  SetEntry(extent, entry);
+  extents_[layer_number][entry.logical_index] = extent;
 }
 
 ExtentIndex ExtentMap::AllocateReplacement(ExtentIndex extent) {
   const ExtentEntry entry = table_.GetEntry(extent);
   const ExtentIndex replacement = allocator_.GetNextReplacement();
   allocator_.ClaimExtent(replacement);
-  table_.SetEntry(replacement, {entry.replica_number, entry.logical_index, area_.IsAllocated()});
+  table_.SetEntry(replacement, {entry.layer_number, entry.logical_index, area_.IsAllocated()});
   PinExtent(replacement);
   return replacement;
 }
@@ -94,35 +104,43 @@ ExtentIndex ExtentMap::AllocateReplacement(ExtentIndex extent) {
 ExtentIndex ExtentMap::SwitchToReplacement(ExtentIndex replacement) {
   const ExtentEntry entry = table_.GetEntry(replacement);
   const ExtentIndex extent =
-      std::exchange(extents_.at(entry.replica_number).at(entry.logical_index), replacement);
+      std::exchange(extents_.at(entry.layer_number).at(entry.logical_index), replacement);
   if (extent != replacement) SetValidUnits(extent, 0);
   return extent;
 }
 
-void ExtentMap::ForEachExtent(ReplicaNumber replica_number, ByteRange range,
+void ExtentMap::ForEachExtent(LayerNumber layer_number, ByteRange range,
                               absl::FunctionRef<void(ByteRange, ExtentIndex)> visit) const {
   for (uint64_t offset = range.offset; offset < range.end();) {
-    const auto replica = extents_.find(replica_number);
-    if (replica == extents_.end()) return;
-    const auto mapping = replica->second.lower_bound(offset / layout_.extent_size);
-    if (mapping == replica->second.end()) return;
+    const auto layer = extents_.find(layer_number);
+    if (layer == extents_.end()) return;
+    const auto mapping = layer->second.lower_bound(offset / layout_.extent_size);
+    if (mapping == layer->second.end()) return;
     const ByteRange extent_range{mapping->first * layout_.extent_size, layout_.extent_size};
     if (extent_range.Overlaps(range)) visit(extent_range.Intersect(range), mapping->second);
     offset = extent_range.end();
   }
 }
 
-uint64_t ExtentMap::GetOffsetAfterExtents(ReplicaNumber replica_number, size_t extent_count) const {
-  const auto replica = extents_.find(replica_number);
-  if (replica == extents_.end() || replica->second.size() <= extent_count) return kMaxVolumeSize;
-  return std::next(replica->second.begin(), extent_count)->first * layout_.extent_size;
+std::optional<uint64_t> ExtentMap::FindNextOffset(LayerNumber layer_number, uint64_t offset) const {
+  const auto layer = extents_.find(layer_number);
+  if (layer == extents_.end()) return std::nullopt;
+  const auto mapping = layer->second.lower_bound(offset / layout_.extent_size);
+  if (mapping == layer->second.end()) return std::nullopt;
+  return mapping->first * layout_.extent_size;
 }
 
-std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, ByteRange range,
+uint64_t ExtentMap::GetOffsetAfterExtents(LayerNumber layer_number, size_t extent_count) const {
+  const auto layer = extents_.find(layer_number);
+  if (layer == extents_.end() || layer->second.size() <= extent_count) return kMaxVolumeSize;
+  return std::next(layer->second.begin(), extent_count)->first * layout_.extent_size;
+}
+
+std::vector<ByteRange> ExtentMap::GetValidRanges(LayerNumber layer_number, ByteRange range,
                                                  bool skips_protected) const {
   std::vector<ByteRange> ranges;
   const uint64_t unit_size = layout_.GetUnitSize();
-  ForEachExtent(replica_number, range, [&](ByteRange part, ExtentIndex extent) {
+  ForEachExtent(layer_number, range, [&](ByteRange part, ExtentIndex extent) {
     if (skips_protected && IsProtected(extent)) return;
     const uint64_t extent_start = AlignDown(part.offset, layout_.extent_size);
     ForEachBitRun(GetValidUnits(extent) & GetRangeMask(part, unit_size), unit_size, [&](ByteRange run) {
@@ -132,13 +150,16 @@ std::vector<ByteRange> ExtentMap::GetValidRanges(ReplicaNumber replica_number, B
   return ranges;
 }
 
-ReplicaNumber ExtentMap::FindOwner(uint64_t disk_offset) const {
-  const uint64_t offset = disk_offset - layout_.GetExtentOffset(0);
-  const uint64_t extent = offset / layout_.extent_size;
-  if (extent / kTableEntriesPerPage >= table_.GetPageCount()) return 0;
-  const ExtentEntry& entry = table_.GetEntry(extent);
-  return (entry.valid_units & GetRangeMask({offset, 1}, layout_.GetUnitSize())) != 0 ? entry.replica_number
-                                                                                     : 0;
+LayerNumber ExtentMap::FindOwner(uint64_t disk_offset) const {
+  const LayerNumber owner = FindExtentOwner(disk_offset);
+  if (owner == 0 || owner > kMaxLayerNumber) return 0;
+  const uint64_t unit = GetRangeMask({disk_offset - layout_.GetExtentOffset(0), 1}, layout_.GetUnitSize());
+  return (GetValidUnits(layout_.GetExtentIndex(disk_offset)) & unit) != 0 ? owner : 0;
+}
+
+LayerNumber ExtentMap::FindExtentOwner(uint64_t disk_offset) const {
+  const uint64_t extent = layout_.GetExtentIndex(disk_offset);
+  return extent / kTableEntriesPerPage < table_.GetPageCount() ? table_.GetEntry(extent).layer_number : 0;
 }
 
 uint64_t ExtentMap::GetReplicaOffset(uint64_t disk_offset) const {
@@ -167,8 +188,8 @@ void ExtentMap::AddChecksummedUnits(ExtentIndex extent, uint64_t units) {
   if ((GetValidUnits(extent) & ~checksummed_units) == 0) SetProtected(extent, true);
 }
 
-uint64_t ExtentMap::GetUnprotectedSize(ReplicaNumber replica_number) const {
-  const auto count = unprotected_unit_counts_.find(replica_number);
+uint64_t ExtentMap::GetUnprotectedSize(LayerNumber layer_number) const {
+  const auto count = unprotected_unit_counts_.find(layer_number);
   return count == unprotected_unit_counts_.end() ? 0 : count->second * layout_.GetUnitSize();
 }
 
@@ -180,9 +201,9 @@ void ExtentMap::SetEntry(ExtentIndex extent, const ExtentEntry& entry) {
 
 void ExtentMap::CountUnprotectedUnits(const ExtentEntry& entry, int sign) {
   if (entry.is_protected || entry.valid_units == 0) return;
-  int64_t& unit_count = unprotected_unit_counts_[entry.replica_number];
+  int64_t& unit_count = unprotected_unit_counts_[entry.layer_number];
   unit_count += sign * std::popcount(entry.valid_units);
-  if (unit_count == 0) unprotected_unit_counts_.erase(entry.replica_number);
+  if (unit_count == 0) unprotected_unit_counts_.erase(entry.layer_number);
 }
 
 void ExtentMap::UnpinExtent(ExtentIndex extent) {
@@ -192,23 +213,24 @@ void ExtentMap::UnpinExtent(ExtentIndex extent) {
   ReleaseIfUnused(extent);
 }
 
-void ExtentMap::MapExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent) {
+void ExtentMap::MapExtent(LayerNumber layer_number, uint64_t offset, ExtentIndex extent) {
   const uint32_t logical_index = offset / layout_.extent_size;
-  table_.SetEntry(extent, {replica_number, logical_index, area_.IsAllocated()});
-  extents_[replica_number][logical_index] = extent;
+  table_.SetEntry(extent, {layer_number, logical_index, area_.IsAllocated()});
+  extents_[layer_number][logical_index] = extent;
+}
+
+void ExtentMap::UnmapExtent(const ExtentEntry& entry) {
+  const auto layer = extents_.find(entry.layer_number);
+  layer->second.erase(entry.logical_index);
+  if (layer->second.empty()) extents_.erase(layer);
 }
 
 void ExtentMap::ReleaseIfUnused(ExtentIndex extent) {
   const ExtentEntry entry = table_.GetEntry(extent);
   if (entry.valid_units != 0 || pin_counts_.contains(extent)) return;
   // Replay may need the contents of a replacement, or of the extent that it replaced.
-  const bool is_mapped =
-      FindExtent(entry.replica_number, entry.logical_index * layout_.extent_size) == extent;
-  if (is_mapped) {
-    const auto replica = extents_.find(entry.replica_number);
-    replica->second.erase(entry.logical_index);
-    if (replica->second.empty()) extents_.erase(replica);
-  }
+  const bool is_mapped = FindExtent(entry.layer_number, entry.logical_index * layout_.extent_size) == extent;
+  if (is_mapped) UnmapExtent(entry);
   table_.SetEntry(extent, {});
   checksummed_units_.erase(extent);
   allocator_.ReleaseExtent(extent, /*is_reusable=*/is_mapped);

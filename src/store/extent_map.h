@@ -11,7 +11,12 @@
 
 namespace sidewinder {
 
-// Maps the offsets of each replica to physical extents. An extent is released as soon as it has no valid unit
+// A layer's zero bits mark the extents in which it inherits nothing. They are the valid units of a second
+// owner, whose addresses are a 64th of the layer's. So an entry with 64 of them occupies one unused extent.
+constexpr LayerNumber GetZeroBitOwner(LayerNumber layer_number) { return kMaxLayerNumber + 1 + layer_number; }
+constexpr uint64_t GetZeroBitOffset(uint64_t offset) { return offset / kUnitsPerExtent; }
+
+// Maps the offsets of each layer to physical extents. An extent is released as soon as it has no valid unit
 // and no request has it pinned. A new extent is protected if `area` is allocated.
 class ExtentMap {
  public:
@@ -22,40 +27,51 @@ class ExtentMap {
   ExtentAllocator& allocator() { return allocator_; }
   const ExtentAllocator& allocator() const { return allocator_; }
 
-  // Builds the map from the loaded table. Drops the entries of unknown replicas, and a second extent for one
+  // Builds the map from the loaded table. Drops the entries of unknown layers, and a second extent for one
   // offset. If an unfinished checkpoint wrote them, replay restores them.
-  absl::Status IndexTable(std::span<const ReplicaNumber> replica_numbers);
+  absl::Status IndexTable(std::span<const LayerNumber> layer_numbers);
   // Makes `extent` the one that holds `offset`, as a replayed record says. Another owner loses it: that is an
   // earlier one whose data was discarded, or a later one whose records follow.
-  absl::Status ClaimExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent);
+  absl::Status ClaimExtent(LayerNumber layer_number, uint64_t offset, ExtentIndex extent);
 
-  std::optional<ExtentIndex> FindExtent(ReplicaNumber replica_number, uint64_t offset) const;
+  std::optional<ExtentIndex> FindExtent(LayerNumber layer_number, uint64_t offset) const;
   // Requires a free or reusable extent, and that `offset` has none. The caller must pin the result.
-  ExtentIndex AllocateExtent(ReplicaNumber replica_number, uint64_t offset);
+  ExtentIndex AllocateExtent(LayerNumber layer_number, uint64_t offset);
+  // Gives `extent` and its valid units to `layer_number`, at the same offset. An extent that it had there,
+  // which happens only in a replay, is released.
+  void TransferExtent(ExtentIndex extent, LayerNumber layer_number);
   // Allocates and pins a second extent for the offset that `extent` holds. Requires a free extent.
   ExtentIndex AllocateReplacement(ExtentIndex extent);
   // Makes `replacement` the extent of its offset. Returns the previous one, which loses its valid units.
   ExtentIndex SwitchToReplacement(ExtentIndex replacement);
   // Calls `visit`, which may release the extent, with each mapped part of `range` in ascending order.
-  void ForEachExtent(ReplicaNumber replica_number, ByteRange range,
+  void ForEachExtent(LayerNumber layer_number, ByteRange range,
                      absl::FunctionRef<void(ByteRange, ExtentIndex)> visit) const;
 
-  uint64_t GetExtentCount(ReplicaNumber replica_number) const {
-    const auto replica = extents_.find(replica_number);
-    return replica == extents_.end() ? 0 : replica->second.size();
+  // Returns the start of the first extent that ends after `offset`.
+  std::optional<uint64_t> FindNextOffset(LayerNumber layer_number, uint64_t offset) const;
+
+  uint64_t GetExtentCount(LayerNumber layer_number) const {
+    const auto layer = extents_.find(layer_number);
+    return layer == extents_.end() ? 0 : layer->second.size();
   }
-  // The end of a range from 0 that holds the replica's first `extent_count` extents; kMaxVolumeSize if that
+  // The end of a range from 0 that holds the layer's first `extent_count` extents; kMaxVolumeSize if that
   // is all.
-  uint64_t GetOffsetAfterExtents(ReplicaNumber replica_number, size_t extent_count) const;
+  uint64_t GetOffsetAfterExtents(LayerNumber layer_number, size_t extent_count) const;
 
   // The parts of `range` that are in valid units, sorted and disjoint.
-  std::vector<ByteRange> GetValidRanges(ReplicaNumber replica_number, ByteRange range,
+  std::vector<ByteRange> GetValidRanges(LayerNumber layer_number, ByteRange range,
                                         bool skips_protected = false) const;
   uint64_t GetValidUnits(ExtentIndex extent) const { return table_.GetEntry(extent).valid_units; }
-  // Returns the replica that has valid data at `disk_offset`, or 0.
-  ReplicaNumber FindOwner(uint64_t disk_offset) const;
+  // Returns the layer that has valid data at `disk_offset`, or 0.
+  LayerNumber FindOwner(uint64_t disk_offset) const;
+  // Likewise whatever the valid units are, and including the owners of zero bits.
+  LayerNumber FindExtentOwner(uint64_t disk_offset) const;
   uint64_t GetReplicaOffset(uint64_t disk_offset) const;  // Requires an owner.
   void SetValidUnits(ExtentIndex extent, uint64_t valid_units);
+  void AddValidUnits(ExtentIndex extent, uint64_t units) {
+    SetValidUnits(extent, GetValidUnits(extent) | units);
+  }
 
   bool IsProtected(ExtentIndex extent) const { return table_.GetEntry(extent).is_protected; }
   // Requires that the extent at `disk_offset` is or has been mapped.
@@ -65,15 +81,16 @@ class ExtentMap {
   void SetProtected(ExtentIndex extent, bool is_protected);
   // Records that `units` of an unprotected extent have checksums, and protects it once all valid units do.
   void AddChecksummedUnits(ExtentIndex extent, uint64_t units);
-  // The size of the valid units in the replica's unprotected extents.
-  uint64_t GetUnprotectedSize(ReplicaNumber replica_number) const;
+  // The size of the valid units in the layer's unprotected extents.
+  uint64_t GetUnprotectedSize(LayerNumber layer_number) const;
 
   void PinExtent(ExtentIndex extent) { ++pin_counts_[extent]; }
   void UnpinExtent(ExtentIndex extent);
 
  private:
-  void IndexReplica(ReplicaNumber replica_number, std::vector<uint64_t> mappings);
-  void MapExtent(ReplicaNumber replica_number, uint64_t offset, ExtentIndex extent);
+  void IndexLayer(LayerNumber layer_number, std::vector<uint64_t> mappings);
+  void MapExtent(LayerNumber layer_number, uint64_t offset, ExtentIndex extent);
+  void UnmapExtent(const ExtentEntry& entry);
   void ReleaseIfUnused(ExtentIndex extent);
   void SetEntry(ExtentIndex extent, const ExtentEntry& entry);
   void CountUnprotectedUnits(const ExtentEntry& entry, int sign);
@@ -82,10 +99,10 @@ class ExtentMap {
   const ReservedArea& area_;
   ExtentTable table_;
   ExtentAllocator allocator_;
-  // By replica and logical index. No inner map is empty.
-  absl::flat_hash_map<ReplicaNumber, absl::btree_map<uint32_t, ExtentIndex>> extents_;
+  // By layer and logical index. No inner map is empty.
+  absl::flat_hash_map<LayerNumber, absl::btree_map<uint32_t, ExtentIndex>> extents_;
   absl::flat_hash_map<ExtentIndex, uint32_t> pin_counts_;
-  absl::flat_hash_map<ReplicaNumber, int64_t> unprotected_unit_counts_;
+  absl::flat_hash_map<LayerNumber, int64_t> unprotected_unit_counts_;
   absl::flat_hash_map<ExtentIndex, uint64_t> checksummed_units_;  // Of unprotected extents.
 };
 

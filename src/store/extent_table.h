@@ -10,9 +10,9 @@
 namespace sidewinder {
 
 struct ExtentEntry {
-  ReplicaNumber replica_number = 0;  // 0 if the extent is free.
-  uint32_t logical_index : 25 = 0;   // The offset in the replica, divided by the extent size.
-  uint32_t is_protected : 1 = 0;     // Each sector of each valid unit has its checksum.
+  LayerNumber layer_number = 0;     // 0 if the extent is free. See also GetZeroBitOwner.
+  uint32_t logical_index : 25 = 0;  // The offset in the replica, divided by the extent size.
+  uint32_t is_protected : 1 = 0;    // Each sector of each valid unit has its checksum.
   uint32_t reserved_flags : 6 = 0;
   uint64_t valid_units = 0;  // A stored entry with no valid unit is free too.
 };

@@ -31,8 +31,13 @@ bool IsValidDataRecord(const StoreLayout& layout, const JournalRecord& record) {
       !range.IsAligned(record.IsDirect() ? kBlockSize : kSectorSize)) {
     return false;
   }
-  if (!record.HasExtent()) return true;
+  if (!record.NamesExtent()) return true;
   if (record.extent >= layout.extent_count) return false;
+  if (!record.HasExtent()) {
+    const uint64_t size =
+        layout.extent_size * (record.type == RecordType::kSetZeroBits ? kUnitsPerExtent : 1);
+    return range.offset % size + range.length <= size;
+  }
   if (record.type == RecordType::kRelocation) {
     return range.offset % layout.extent_size == 0 && range.length == layout.extent_size &&
            range.length <= kMaxRelocationSize;
@@ -42,18 +47,25 @@ bool IsValidDataRecord(const StoreLayout& layout, const JournalRecord& record) {
 }
 
 bool IsValidRecord(const StoreLayout& layout, const JournalRecord& record) {
+  if (std::max(record.layer_number, record.replica_number) > kMaxLayerNumber) return false;
   switch (record.type) {
     case RecordType::kWrite:
     case RecordType::kDirectWrite:
     case RecordType::kRelocation:
     case RecordType::kStagedWrite:
     case RecordType::kWriteZeroes:
+    case RecordType::kWriteZeroMarkers:
+    case RecordType::kSetZeroBits:
+    case RecordType::kAdoptExtent:
       return IsValidDataRecord(layout, record);
     case RecordType::kCreateReplica:
     case RecordType::kSetMetadata:
+    case RecordType::kSeal:
+    case RecordType::kSetLayer:
       return record.replica_number != 0 && record.range.length <= Store::kMaxMetadataSize;
     case RecordType::kConfirm:
     case RecordType::kDeleteReplica:
+    case RecordType::kRemoveLayer:
       return true;
   }
   return false;
@@ -114,7 +126,8 @@ absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const SegmentIma
   const auto header = LoadValue<BatchHeader>(bytes.span(), 0);
   std::vector<JournalEntry> entries;
   for (size_t index = 0; index < header.record_count; ++index) {
-    const auto record = LoadValue<JournalRecord>(bytes.span(), GetRecordOffset(index));
+    auto record = LoadValue<JournalRecord>(bytes.span(), GetRecordOffset(index));
+    if (record.ChangesData() && record.layer_number == 0) record.layer_number = record.replica_number;
     if (!IsValidRecord(layout, record)) {
       return absl::DataLossError(
           fmt::format("the journal record with sequence={} is invalid", record.sequence));
@@ -138,7 +151,9 @@ absl::StatusOr<uint64_t> DecodeBatch(const StoreLayout& layout, const SegmentIma
 
 uint64_t JournalRecord::GetPayloadSize() const {
   if (type == RecordType::kWrite) return AlignOutward(range, kBlockSize).length;
-  return type == RecordType::kCreateReplica || type == RecordType::kSetMetadata ? kBlockSize : 0;
+  const bool has_metadata = type == RecordType::kCreateReplica || type == RecordType::kSetMetadata ||
+                            type == RecordType::kSeal || type == RecordType::kSetLayer;
+  return has_metadata ? kBlockSize : 0;
 }
 
 void JournalRecord::AddIntentRange(ByteRange intent_range) {

@@ -17,7 +17,7 @@ inline constexpr uint64_t kIntentUnitSize = 64 * kKiB;
 // Bounds the checksums of one record.
 inline constexpr uint64_t kMaxRelocationSize = 4 * kMiB;
 
-enum class RecordType : uint64_t {
+enum class RecordType : uint32_t {
   // The payload is the blocks that `range` touches. If a kRelocation to `extent` was in flight, `operand` is
   // the replaced extent plus 1.
   kWrite = 1,
@@ -25,19 +25,28 @@ enum class RecordType : uint64_t {
   // The data of the direct record with the same sequence is durable, so replay need not verify it.
   kConfirm = 3,
   kWriteZeroes = 4,
-  kCreateReplica = 5,  // As kSetMetadata. `operand` is the replica id.
+  kCreateReplica = 5,  // As kSetMetadata. `operand` is the replica id, and `layer_number` any parent.
   kSetMetadata = 6,    // The first `range.length` bytes of the payload are the metadata.
   kDeleteReplica = 7,
   kRelocation = 8,   // As kDirectWrite, of a whole extent. `extent` replaces the one that held `range`.
   kStagedWrite = 9,  // As kWrite, but the payload is in the extent `operand`, which a kRelocation may adopt.
+  // `layer_number` becomes the replica's head. The payload is a pb::Layer with the label of the previous one.
+  kSeal = 10,
+  kSetLayer = 11,     // The payload is a pb::Layer that is filling, confirmed or deleted.
+  kRemoveLayer = 12,  // Its parent takes over its children.
+  kWriteZeroMarkers =
+      13,  // As kWriteZeroes, but the units of `range` become valid in `extent`. `operand` is as for kWrite.
+  kSetZeroBits = 14,  // As kWriteZeroes, and sets the zero bits `operand` in the entry of `extent`.
+  kAdoptExtent = 15,  // The layer takes `extent`, which holds `range`, from its parent.
 };
 
 // Self-contained, so that replay can apply it although earlier records are missing.
 struct JournalRecord {
   RecordType type{};
-  uint64_t sequence = 0;  // Consecutive from 1 in each mount.
-  ReplicaNumber replica_number = 0;
-  ExtentIndex extent = 0;  // Holds `range` of a write.
+  LayerNumber layer_number = 0;      // A stored record of data may have 0 for the replica's number.
+  uint64_t sequence = 0;             // Consecutive from 1 in each mount.
+  ReplicaNumber replica_number = 0;  // 0 if a snapshot or a merge causes the change.
+  ExtentIndex extent = 0;            // Holds `range` of a write.
   ByteRange range;
   uint64_t host_sequence = 0;
   uint32_t intent_first_unit = 0;
@@ -48,7 +57,18 @@ struct JournalRecord {
   // True if the data is written to an extent instead of the journal.
   bool IsDirect() const { return type == RecordType::kDirectWrite || HasReplacement(); }
   bool HasExtent() const { return type == RecordType::kWrite || IsDirect(); }
-  bool ChangesData() const { return HasExtent() || type == RecordType::kWriteZeroes; }
+  bool IsDiscard() const {
+    return type == RecordType::kWriteZeroes || type == RecordType::kWriteZeroMarkers ||
+           type == RecordType::kSetZeroBits;
+  }
+  bool ChangesData() const { return HasExtent() || IsDiscard(); }
+  // Also true for the records that use `extent` but have no data.
+  bool NamesExtent() const {
+    return type == RecordType::kAdoptExtent || (ChangesData() && type != RecordType::kWriteZeroes);
+  }
+  bool ChangesLayerList() const {
+    return type == RecordType::kSeal || type == RecordType::kSetLayer || type == RecordType::kRemoveLayer;
+  }
   ByteRange GetIntentRange() const {
     return {intent_first_unit * kIntentUnitSize, intent_unit_count * kIntentUnitSize};
   }

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/status_macros.h"
+#include "store/layer_records.h"
 #include "store/ranges.h"
 
 namespace sidewinder {
@@ -17,7 +18,7 @@ void AddIntent(const JournalRecord& record, IntentMap& intent) {
 // The valid sectors that a torn write has reached get their new checksums. The others keep their old ones.
 void ApplyTornWrite(StoreState& state, const JournalEntry& entry, const Buffer& data) {
   const JournalRecord& record = entry.record;
-  if (state.extents.FindExtent(record.replica_number, record.range.offset) != record.extent) return;
+  if (state.extents.FindExtent(record.layer_number, record.range.offset) != record.extent) return;
   const SectorChecksums checksums = ComputeSectorChecksums(data.span());
   for (size_t index = 0; index < std::min(checksums.size(), entry.checksums.size()); ++index) {
     JournalRecord sector_record = record;
@@ -36,9 +37,11 @@ void ApplyTornWrite(StoreState& state, const JournalEntry& entry, const Buffer& 
 // A write that followed a relocation goes to the replaced extent if that relocation is missing or torn.
 JournalEntry ResolveExtent(const StoreState& state, JournalEntry entry) {
   JournalRecord& record = entry.record;
-  if (record.type != RecordType::kWrite || record.operand == 0) return entry;
+  if ((record.type != RecordType::kWrite && record.type != RecordType::kWriteZeroMarkers) ||
+      record.operand == 0)
+    return entry;
   const std::optional<ExtentIndex> extent =
-      state.extents.FindExtent(record.replica_number, record.range.offset);
+      state.extents.FindExtent(record.layer_number, record.range.offset);
   if (extent != record.operand - 1) return entry;
   CountRareBranch("store.replay_missing_relocation");
   record.extent = *extent;
@@ -53,6 +56,23 @@ absl::btree_set<ExtentIndex> ListUnprotectedExtents(const std::vector<JournalEnt
     if (entry.record.HasExtent() && entry.checksums.empty()) extents.insert(entry.record.extent);
   }
   return extents;
+}
+
+// The pin releases an extent that gets no valid unit.
+absl::Status ClaimAndApplyEntry(StoreState& state, const JournalEntry& entry, bool is_unprotected) {
+  const JournalRecord& record = entry.record;
+  if (record.ChangesData()) AddMissingHead(state, record);
+  if (!record.NamesExtent() || state.layers.FindLayer(record.layer_number) == nullptr) {
+    ApplyEntry(state, entry);
+    return absl::OkStatus();
+  }
+  SW_RETURN_IF_ERROR(ClaimRecordExtent(state, record));
+  if (record.type == RecordType::kAdoptExtent) return absl::OkStatus();
+  if (is_unprotected) state.extents.SetProtected(record.extent, false);
+  state.extents.PinExtent(record.extent);
+  ApplyEntry(state, entry);
+  state.extents.UnpinExtent(record.extent);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -121,16 +141,11 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
       ApplyTornWrite(state, entry, torn_data_.at(record.sequence));
       continue;
     }
-    if (has_replica && record.HasExtent()) {
-      SW_RETURN_IF_ERROR(
-          state.extents.ClaimExtent(record.replica_number, record.range.offset, record.extent));
-      if (unprotected_extents.contains(record.extent)) state.extents.SetProtected(record.extent, false);
-    }
-    ApplyEntry(state, entry);
+    SW_RETURN_IF_ERROR(ClaimAndApplyEntry(state, entry, unprotected_extents.contains(record.extent)));
     durable_records.AddRecord(record.sequence);
     if (record.ChangesData() && record.host_sequence != 0) {
       replayed_writes[record.replica_number].writes.push_back(
-          {record.range, record.host_sequence, record.type == RecordType::kWriteZeroes});
+          {record.range, record.host_sequence, record.IsDiscard()});
     }
   }
   for (auto& [replica_number, replica] : state.replicas) {
@@ -140,8 +155,8 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     }
     replica.replayed_writes = replayed_writes[replica_number].SelectLatestWrites(kMaxReplayedWriteCount);
     // Without checksums, damage inside the intent looks like an unacknowledged write.
-    replica.intent.SetMinUnitSize(state.extents.GetUnprotectedSize(replica_number) > 0 ? kSectorSize
-                                                                                       : kIntentUnitSize);
+    replica.intent.SetMinUnitSize(
+        state.extents.GetUnprotectedSize(replica.head->number) > 0 ? kSectorSize : kIntentUnitSize);
   }
   return durable_records.GetMark(state.mounts.back().mount_id);
 }

@@ -2,10 +2,11 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
-#include "base/damage.h"
 #include "base/refusal.h"
 #include "base/status_macros.h"
 #include "fmt/core.h"
+#include "store/discard_planner.h"
+#include "store/layer_records.h"
 #include "store/run_concurrently.h"
 #include "store/write_planner.h"
 
@@ -14,18 +15,6 @@ namespace {
 
 constexpr Duration kReleaseInterval = 2ms;
 constexpr Duration kWaitingPeakLifetime = 1s;
-// Metadata is ordered as one byte after the data.
-constexpr ByteRange kMetadataRange{kMaxVolumeSize, 1};
-constexpr ByteRange kWholeReplicaRange{0, kMetadataRange.end()};
-
-void CheckRange(ByteRange range, uint64_t max_length) {
-  SW_CHECK(range.length > 0 && range.length <= max_length);
-  SW_CHECK(range.IsAligned(kSectorSize) && range.FitsIn(kMaxVolumeSize));
-}
-
-absl::Status MakeNotFoundError(ReplicaId replica_id) {
-  return absl::NotFoundError(fmt::format("replica_id={:016x} is not on this disk", replica_id));
-}
 
 // Only the latest write of each byte is visible here, which is why a write inherits its predecessors'
 // failure.
@@ -35,19 +24,6 @@ bool OverlapsFailedMutation(const ReplicaHandle& handle, ByteRange range) {
   handle.order.ForEachOverlap(
       range, [&](ByteRange, const Mutation& write) { has_failure |= write.failure_number != 0; });
   return has_failure;
-}
-
-absl::StatusOr<Buffer> RejectPoison(const Poison& poison, uint64_t offset, absl::StatusOr<Buffer> data) {
-  std::vector<ByteRange> damaged_ranges;
-  std::vector<SectorChecksum> lost_checksums;
-  for (uint64_t position = 0; data.ok() && position < data->size(); position += kSectorSize) {
-    if (!poison.IsPoisoned(data->span().subspan(position))) continue;
-    AppendRange(damaged_ranges, {offset + position, kSectorSize});
-    lost_checksums.push_back(poison.LoadLostChecksum(data->span().subspan(position)));
-  }
-  if (damaged_ranges.empty()) return data;
-  CountRareBranch("store.damaged_read");
-  return MakeDamageError(damaged_ranges, poison.HasUnreadableSector(data->span()), lost_checksums);
 }
 
 }  // namespace
@@ -67,7 +43,8 @@ JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> stat
         trimmer_.StartTrimming();
       }) {
   for (auto& [replica_number, replica] : state_->replicas) {
-    handles_[replica.replica_id] = {replica.replica_id, replica_number, &replica};
+    handles_[replica.replica_id] = {replica.replica_id, replica_number, replica.head->number,
+                                    replica.head->tree_number, &replica};
   }
   state_->disk.RetryOnError(
       [this](const absl::Status& status) { status.ok() ? AdmitWaitingRequests() : HandleDiskError(status); });
@@ -75,6 +52,7 @@ JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> stat
       {[this] { return CountOutstandingWrites(); }, [this] { return journal_.GetFillRatio(); }});
   trimmer_.StartTrimming();
   ScheduleExtentRelease();
+  snapshots_.merger().ScheduleMerges();
 }
 
 StoreUsage JournaledStore::GetUsage() const {
@@ -90,7 +68,7 @@ StoreUsage JournaledStore::GetUsage() const {
                    .remapped_block_count = remap_table.GetRemappedCount(),
                    .spare_block_count = remap_table.GetFreeSpareCount()};
   for (const auto& [replica_number, replica] : state_->replicas)
-    usage.unprotected_bytes += state_->extents.GetUnprotectedSize(replica_number);
+    usage.unprotected_bytes += state_->extents.GetUnprotectedSize(replica.head->number);
   return usage;
 }
 
@@ -126,16 +104,8 @@ std::vector<ByteRange> JournaledStore::GetWidenedIntentRanges(ReplicaId replica_
 
 std::vector<ByteRange> JournaledStore::GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const {
   const ReplicaHandle& handle = GetHandle(replica_id);
-  std::vector<ByteRange> parts = state_->extents.GetValidRanges(handle.replica_number, range);
-  for (const Mutation& mutation : pipeline_.mutations()) {
-    if (mutation.handle == &handle && mutation.IsWrite() && mutation.range.Overlaps(range)) {
-      parts.push_back(mutation.range.Intersect(range));
-    }
-  }
-  std::ranges::sort(parts, {}, &ByteRange::offset);
-  std::vector<ByteRange> ranges;
-  for (const ByteRange part : parts) AppendRange(ranges, part);
-  return ranges;
+  return AddUnappliedRanges(ListAllocatedRanges(state_->extents, *handle.replica->head, range),
+                            pipeline_.mutations(), handle.replica_number, range, /*includes_discards=*/false);
 }
 
 std::optional<uint64_t> JournaledStore::GetIntactWriteSequence(ReplicaId replica_id) const {
@@ -156,59 +126,68 @@ bool JournaledStore::MayLackLastWrites(ReplicaId replica_id) const {
 
 std::map<ReplicaId, RangeSet> JournaledStore::GetSuspectRanges() const {
   std::map<ReplicaId, RangeSet> ranges;
-  for (const ByteRange range : ListSuspectRanges(*state_)) {
-    ForEachPart(AlignOutward(range, kBlockSize), state_->layout.GetUnitSize(), [&](ByteRange part) {
-      const auto replica = state_->replicas.find(state_->extents.FindOwner(part.offset));
-      if (replica == state_->replicas.end()) return;
-      ranges[replica->second.replica_id].Add({state_->extents.GetReplicaOffset(part.offset), part.length});
-    });
+  for (auto& [key, key_ranges] : snapshots_.ListSuspectLayerRanges()) {
+    if (key.snapshot_id == 0) ranges[key.replica_id] = std::move(key_ranges);
   }
   return ranges;
 }
 
+void JournaledStore::SetDamageHandler(Task handler) {
+  on_damage_ = std::move(handler);
+  checkpoints_.SetDamageHandler([this] { on_damage_(); });
+  snapshots_.merger().SetDamageHandler([this] { on_damage_(); });
+}
+
 uint64_t JournaledStore::GetUnprotectedBytes(ReplicaId replica_id) const {
-  return state_->extents.GetUnprotectedSize(GetHandle(replica_id).replica_number);
+  return state_->extents.GetUnprotectedSize(GetHead(replica_id).number);
 }
 
 std::vector<ByteRange> JournaledStore::GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const {
   if (GetUnprotectedBytes(replica_id) == 0) return {};
-  return state_->extents.GetValidRanges(GetHandle(replica_id).replica_number, range,
+  return state_->extents.GetValidRanges(GetHead(replica_id).number, range,
                                         /*skips_protected=*/true);
 }
 
 void JournaledStore::ProtectRange(ReplicaId replica_id, ByteRange range, StatusCallback callback) {
-  CheckRange(range, kMaxTransferSize);
+  CheckRequestRange(range, kMaxTransferSize);
   const ReplicaHandle* handle = FindUsableHandle(replica_id);
-  if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
+  if (handle == nullptr) return PostResult(std::move(callback), MakeReplicaNotFoundError(replica_id));
   if (!state_->area.IsAllocated())
     return PostResult(std::move(callback),
                       absl::ResourceExhaustedError("the disk has no room for checksums"));
-  reader_.ReadRange(handle->replica_number, range, TrafficClass::kBackground,
-                    [this, replica_number = handle->replica_number, range,
+  reader_.ReadRange(*handle->replica->head, range, TrafficClass::kBackground,
+                    [this, layer_number = handle->replica->head->number, range,
                      callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
                       if (!data.ok()) return callback(data.status());
-                      ProtectData(*state_, replica_number, range, *data);
+                      ProtectData(*state_, layer_number, range, *data);
                       checkpoints_.HandleChange();
                       callback(absl::OkStatus());
                     });
 }
 
 void JournaledStore::CreateReplica(ReplicaId replica_id, std::string metadata, StatusCallback callback) {
-  SubmitMetadata(RecordType::kCreateReplica, replica_id, metadata, std::move(callback));
+  CreateReplicaWithParent(
+      replica_id, metadata, []() -> Layer* { return nullptr; }, std::move(callback));
+}
+
+void JournaledStore::CreateReplicaWithParent(ReplicaId replica_id, const std::string& metadata,
+                                             absl::AnyInvocable<absl::StatusOr<Layer*>()> find_parent,
+                                             StatusCallback callback) {
+  SubmitMetadata(RecordType::kCreateReplica, replica_id, metadata, std::move(find_parent),
+                 std::move(callback));
 }
 
 void JournaledStore::DeleteReplica(ReplicaId replica_id, StatusCallback callback) {
-  SubmitRequest(
-      {.type = RecordType::kDeleteReplica, .replica_id = replica_id, .callback = std::move(callback)});
+  SubmitMetadata(RecordType::kDeleteReplica, replica_id, "", nullptr, std::move(callback));
 }
 
 void JournaledStore::SetMetadata(ReplicaId replica_id, std::string metadata, StatusCallback callback) {
-  SubmitMetadata(RecordType::kSetMetadata, replica_id, metadata, std::move(callback));
+  SubmitMetadata(RecordType::kSetMetadata, replica_id, metadata, nullptr, std::move(callback));
 }
 
 void JournaledStore::ClearIntent(ReplicaId replica_id, uint64_t sequence, StatusCallback callback) {
   ReplicaHandle* handle = FindUsableHandle(replica_id);
-  if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
+  if (handle == nullptr) return PostResult(std::move(callback), MakeReplicaNotFoundError(replica_id));
   auto has_write = [handle](ByteRange region) { return handle->order.HasOverlap(region); };
   if (handle->replica->intent.ClearRegions(sequence, has_write) > 0) checkpoints_.HandleChange();
   PostResult(std::move(callback), absl::OkStatus());
@@ -225,49 +204,45 @@ void JournaledStore::ReadAndScrub(ReplicaId replica_id, ByteRange range, Traffic
 }
 
 void JournaledStore::StartRead(BlockedRead read) {
-  CheckRange(read.range, kMaxTransferSize);
+  CheckRequestRange(read.range, kMaxTransferSize);
   const ReplicaHandle* handle = FindUsableHandle(read.replica_id);
-  if (handle == nullptr) return PostResult(std::move(read.callback), MakeNotFoundError(read.replica_id));
+  if (handle == nullptr)
+    return PostResult(std::move(read.callback), MakeReplicaNotFoundError(read.replica_id));
   if (OverlapsFailedMutation(*handle, read.range)) {
     CountRareBranch("store.read_waits_for_retry");
     read.earlier_attempt_count = state_->disk.GetAttemptCount();
     return blocked_reads_.push_back(std::move(read));
   }
-  reader_.ReadRange(handle->replica_number, read.range, read.traffic_class,
-                    ReportDamage(read.range, std::move(read.callback)), read.mode);
+  reader_.ReadRange(*handle->replica->head, read.range, read.traffic_class,
+                    reader_.ReportDamage(read.range.offset, std::move(read.callback)), read.mode);
 }
 
 void JournaledStore::ReadWithFailedWrites(ReplicaId replica_id, ByteRange range,
                                           ResultCallback<Buffer> callback) {
-  CheckRange(range, kMaxTransferSize);
+  CheckRequestRange(range, kMaxTransferSize);
   const ReplicaHandle* handle = FindUsableHandle(replica_id);
-  if (handle == nullptr) return PostResult(std::move(callback), MakeNotFoundError(replica_id));
-  reader_.ReadRange(handle->replica_number, range, TrafficClass::kBackground,
-                    ReportDamage(range, std::move(callback)), ReadMode::kIncludeUnappliedWrites);
-}
-
-ResultCallback<Buffer> JournaledStore::ReportDamage(ByteRange range, ResultCallback<Buffer> callback) {
-  return [this, range, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
-    callback(RejectPoison(state_->device.poison(), range.offset, std::move(data)));
-  };
+  if (handle == nullptr) return PostResult(std::move(callback), MakeReplicaNotFoundError(replica_id));
+  reader_.ReadRange(*handle->replica->head, range, TrafficClass::kBackground,
+                    reader_.ReportDamage(range.offset, std::move(callback)),
+                    ReadMode::kIncludeUnappliedWrites);
 }
 
 void JournaledStore::Write(ReplicaId replica_id, uint64_t offset, Buffer data, StoreWriteOptions options,
                            StatusCallback callback) {
   const ByteRange range{offset, data.size()};
-  CheckRange(range, kMaxTransferSize);
+  CheckRequestRange(range, kMaxTransferSize);
   SubmitRequest({RecordType::kWrite, replica_id, range, std::move(data), options, std::move(callback)});
 }
 
 void JournaledStore::WriteZeroes(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                                  StatusCallback callback) {
-  CheckRange(range, kMaxVolumeSize);
+  CheckRequestRange(range, kMaxVolumeSize);
   SubmitRequest({RecordType::kWriteZeroes, replica_id, range, {}, options, std::move(callback)});
 }
 
 void JournaledStore::WriteUnreadable(ReplicaId replica_id, ByteRange range, StoreWriteOptions options,
                                      StatusCallback callback) {
-  CheckRange(range, kMaxTransferSize);
+  CheckRequestRange(range, kMaxTransferSize);
   Buffer data = Buffer::Allocate(range.length);
   state_->device.poison().FillSectors(data.span());
   Write(replica_id, range.offset, std::move(data), options, std::move(callback));
@@ -311,6 +286,21 @@ ReplicaHandle* JournaledStore::FindUsableHandle(ReplicaId replica_id) {
   return &handle->second;
 }
 
+ReplicaHandle& JournaledStore::GetLayerHandle(Layer& layer) {
+  if (layer.state == LayerState::kHead)
+    return handles_.at(state_->replicas.at(layer.replica_number).replica_id);
+  ReplicaHandle& handle = layer_handles_[layer.number];
+  handle.layer_number = layer.number;
+  handle.tree_number = layer.tree_number;
+  return handle;
+}
+
+ReplicaHandle* JournaledStore::FindDataHandle(const Request& request) {
+  if (request.snapshot_number == 0) return FindUsableHandle(request.replica_id);
+  Layer* layer = state_->layers.FindLayer(request.snapshot_number);
+  return layer != nullptr && layer->IsSnapshot() ? &GetLayerHandle(*layer) : nullptr;
+}
+
 template <typename Callback>
 void JournaledStore::PostResult(Callback callback, absl::Status status) {
   loop_.Post(scope_.Bind([callback = std::move(callback), status = std::move(status)]() mutable {
@@ -319,15 +309,37 @@ void JournaledStore::PostResult(Callback callback, absl::Status status) {
 }
 
 void JournaledStore::SubmitMetadata(RecordType type, ReplicaId replica_id, const std::string& metadata,
+                                    absl::AnyInvocable<absl::StatusOr<Layer*>()> find_parent,
                                     StatusCallback callback) {
   if (metadata.size() > kMaxMetadataSize) {
     return PostResult(std::move(callback),
                       absl::InvalidArgumentError(fmt::format("metadata_size={} exceeds the limit of {} bytes",
                                                              metadata.size(), kMaxMetadataSize)));
   }
-  Buffer block = Buffer::AllocateZeroed(kBlockSize);
-  std::ranges::copy(metadata, block.data());
-  SubmitRequest({type, replica_id, {0, metadata.size()}, std::move(block), {}, std::move(callback)});
+  auto plan = [=, this, find_parent = std::move(find_parent)](Mutation& mutation) mutable -> absl::Status {
+    if (type == RecordType::kCreateReplica) {
+      SW_ASSIGN_OR_RETURN(Layer * parent, find_parent());
+      SW_RETURN_IF_ERROR(AddHandle(replica_id, parent));
+    }
+    return PlanMetadata(type, replica_id, metadata, mutation);
+  };
+  SubmitRequest(
+      {.type = type, .replica_id = replica_id, .callback = std::move(callback), .plan = std::move(plan)});
+}
+
+void JournaledStore::SubmitAfterEarlierRecords(Request request) {
+  request.earlier_attempt_count = state_->disk.GetAttemptCount();
+  barrier_requests_.push_back({sequences_.GetLastSequence(), std::move(request)});
+  ReleaseCompletedBarriers();
+}
+
+void JournaledStore::ReleaseCompletedBarriers() {
+  while (!barrier_requests_.empty() &&
+         barrier_requests_.front().sequence <= sequences_.GetCompletedSequence()) {
+    Request request = std::move(barrier_requests_.front().request);
+    barrier_requests_.pop_front();
+    SubmitRequest(std::move(request));
+  }
 }
 
 void JournaledStore::SubmitRequest(Request request) {
@@ -364,12 +376,17 @@ bool JournaledStore::EnsureSpace(const Request& request) {
 bool JournaledStore::LacksExtents(const Request& request) {
   const ExtentAllocator& allocator = state_->extents.allocator();
   uint32_t free_count = allocator.GetFreeCount();
-  if (request.type != RecordType::kWrite || free_count > kMaxTransferSize / kMinExtentSize) return false;
+  const bool is_write = request.type == RecordType::kWrite;
+  if (request.plan ||
+      free_count > (is_write ? kMaxTransferSize : request.range.length + kMinExtentSize) / kMinExtentSize)
+    return false;
   // A mount would load the retained sectors of an extent's previous owner.
   if (!state_->has_retained_sectors) free_count += allocator.GetReusableCount();
-  const ReplicaHandle* handle = FindUsableHandle(request.replica_id);
-  return handle != nullptr &&
-         CountMissingExtents(*state_, handle->replica_number, request.range) > free_count;
+  const ReplicaHandle* handle = FindDataHandle(request);
+  if (handle == nullptr) return false;
+  if (is_write) return CountMissingExtents(*state_, handle->layer_number, request.range) > free_count;
+  return CountMissingDiscardExtents(*state_, *state_->layers.FindLayer(handle->layer_number), request.range) >
+         free_count;
 }
 
 bool JournaledStore::AwaitsExtents(const Request& request) {
@@ -383,7 +400,7 @@ bool JournaledStore::AwaitsExtents(const Request& request) {
 void JournaledStore::DispatchRequest(Request& request) {
   const auto is_predecessor = [&](const Request& earlier) {
     return request.IsData() && earlier.replica_id == request.replica_id &&
-           earlier.range.Overlaps(request.range);
+           earlier.snapshot_number == request.snapshot_number && earlier.range.Overlaps(request.range);
   };
   if (!AwaitsExtents(request) && std::ranges::none_of(waiting_for_extents_, is_predecessor))
     return AdmitRequest(request);
@@ -405,15 +422,18 @@ void JournaledStore::AdmitWaitingRequests() {
 
 void JournaledStore::AdmitRequest(Request& request) {
   Mutation mutation;
-  absl::Status status = request.IsData() ? PlanData(request, mutation) : PlanMetadata(request, mutation);
-  if (!status.ok()) return PostResult(std::move(request.callback), std::move(status));
+  absl::Status status = request.plan ? request.plan(mutation) : PlanData(request, mutation);
+  if (mutation.entries.empty()) return PostResult(std::move(request.callback), std::move(status));
   mutation.callback = std::move(request.callback);
   pipeline_.SubmitMutation(std::move(mutation));
 }
 
 absl::Status JournaledStore::PlanData(const Request& request, Mutation& mutation) {
-  mutation.handle = FindUsableHandle(request.replica_id);
-  if (mutation.handle == nullptr) return MakeNotFoundError(request.replica_id);
+  mutation.handle = FindDataHandle(request);
+  mutation.is_layer_copy = request.snapshot_number != 0;
+  if (mutation.handle == nullptr)
+    return mutation.is_layer_copy ? absl::NotFoundError("the snapshot was deleted")
+                                  : MakeReplicaNotFoundError(request.replica_id);
   if (LacksExtents(request)) {
     CountRareBranch("store.full");
     return SetRefusal(absl::ResourceExhaustedError(
@@ -423,44 +443,57 @@ absl::Status JournaledStore::PlanData(const Request& request, Mutation& mutation
   mutation.range = request.range;
   mutation.traffic_class = request.options.traffic_class;
   if (request.type == RecordType::kWrite) {
-    partial_discards_.RemoveRange(mutation.handle->replica_number, request.range);
+    partial_discards_.RemoveRange(mutation.handle->layer_number, request.range);
     PlanWrite(*state_, relocations_, request.data, request.options.sequence, pipeline_.AcceptsDirectWrites(),
               mutation);
   } else {
-    PlanWriteZeroes(relocations_, request.options.sequence, mutation);
+    PlanWriteZeroes(*state_, relocations_, request.options.sequence, mutation);
   }
   return absl::OkStatus();
 }
 
 // A creation or deletion that has failed is still pending, so repeating it just adds another record.
-absl::Status JournaledStore::PlanMetadata(const Request& request, Mutation& mutation) {
-  const ReplicaId replica_id = request.replica_id;
-  if (request.type == RecordType::kCreateReplica) SW_RETURN_IF_ERROR(AddHandle(replica_id));
-  const bool is_known = request.type == RecordType::kSetMetadata ? FindUsableHandle(replica_id) != nullptr
-                                                                 : handles_.contains(replica_id);
-  if (!is_known) return MakeNotFoundError(replica_id);
+absl::Status JournaledStore::PlanMetadata(RecordType type, ReplicaId replica_id, const std::string& metadata,
+                                          Mutation& mutation) {
+  const bool is_known = type == RecordType::kSetMetadata ? FindUsableHandle(replica_id) != nullptr
+                                                         : handles_.contains(replica_id);
+  if (!is_known) return MakeReplicaNotFoundError(replica_id);
   ReplicaHandle& handle = handles_.at(replica_id);
-  handle.is_deleting = request.type == RecordType::kDeleteReplica;
+  handle.is_deleting = type == RecordType::kDeleteReplica;
   mutation.handle = &handle;
   mutation.range = handle.is_deleting ? kWholeReplicaRange : kMetadataRange;
-  const JournalRecord record{.type = request.type,
-                             .replica_number = handle.replica_number,
-                             .range = request.range,
-                             .operand = replica_id};
-  mutation.entries.push_back({record, request.data, ComputeSectorChecksums(request.data.span())});
+  JournalRecord record{.type = type, .replica_number = handle.replica_number, .operand = replica_id};
+  if (type == RecordType::kCreateReplica) {
+    const Layer* parent = state_->layers.FindLayer(handle.layer_number)->parent;
+    record.layer_number = parent == nullptr ? 0 : parent->number;
+  }
+  mutation.entries.push_back(handle.is_deleting ? JournalEntry{record} : MakePayloadEntry(record, metadata));
   return absl::OkStatus();
 }
 
-absl::Status JournaledStore::AddHandle(ReplicaId replica_id) {
+absl::Status JournaledStore::CheckReplicaLimit(size_t new_replica_count) const {
+  const size_t layer_count = state_->layers.layers().size();
+  if (state_->last_replica_number < kMaxLayerNumber &&
+      CountReplicaSlots(handles_.size() + new_replica_count, layer_count + 1) <=
+          state_->layout.max_replica_count)
+    return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "the disk already holds max_replica_count={} replicas{}", state_->layout.max_replica_count,
+      layer_count <= handles_.size()
+          ? ""
+          : fmt::format(", counting {} snapshot layers as one", SnapshotStore::kLayersPerReplicaSlot)));
+}
+
+absl::Status JournaledStore::AddHandle(ReplicaId replica_id, Layer* parent) {
   if (const auto handle = handles_.find(replica_id); handle != handles_.end()) {
-    if (handle->second.replica == nullptr && !handle->second.is_deleting) return absl::OkStatus();
+    if (handle->second.replica == nullptr && !handle->second.is_deleting &&
+        state_->layers.FindLayer(handle->second.layer_number)->parent == parent)
+      return absl::OkStatus();
     return absl::AlreadyExistsError(fmt::format("replica_id={:016x} is already on this disk", replica_id));
   }
-  if (handles_.size() >= state_->layout.max_replica_count) {
-    return absl::ResourceExhaustedError(fmt::format("the disk already holds max_replica_count={} replicas",
-                                                    state_->layout.max_replica_count));
-  }
-  handles_[replica_id] = {.replica_id = replica_id, .replica_number = ++state_->last_replica_number};
+  SW_RETURN_IF_ERROR(CheckReplicaLimit(/*new_replica_count=*/1));
+  const Layer& head = state_->layers.FindOrAddLayer(++state_->last_replica_number, parent);
+  handles_[replica_id] = {replica_id, head.number, head.number, head.tree_number};
   return absl::OkStatus();
 }
 
@@ -471,15 +504,21 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
     relocations_.FinishRelocation(entry.record);
     trimmer_.KeepReplacedExtent();
   }
-  if (mutation.range.Overlaps(kMetadataRange)) {
+  const JournalRecord& first_record = mutation.entries.front().record;
+  if (first_record.type == RecordType::kRemoveLayer) {
+    layer_handles_.erase(first_record.layer_number);
+    ScheduleExtentRelease();
+  } else if (mutation.range.Overlaps(kMetadataRange)) {
     ReplicaHandle& handle = *mutation.handle;
     const auto replica = state_->replicas.find(handle.replica_number);
     handle.replica = replica == state_->replicas.end() ? nullptr : &replica->second;
     if (handle.replica == nullptr && handle.order.IsEmpty()) handles_.erase(ReplicaId{handle.replica_id});
     ScheduleExtentRelease();
   }
-  if (mutation.entries.front().record.type == RecordType::kWriteZeroes) FreeDiscardedUnits(mutation);
+  if (first_record.IsDiscard() && !mutation.is_layer_copy) FreeDiscardedUnits(mutation);
   checkpoints_.HandleChange();
+  snapshots_.HandleApplied(first_record);
+  ReleaseCompletedBarriers();
   mark_writer_.ScheduleWrite();
   for (BlockedRead& read : std::exchange(blocked_reads_, {})) {
     const ReplicaHandle* handle = FindUsableHandle(read.replica_id);
@@ -497,9 +536,9 @@ void JournaledStore::FreeDiscardedUnits(const Mutation& discard) {
   const ReplicaHandle& handle = *discard.handle;
   const uint64_t unit_size = state_->layout.GetUnitSize();
   const auto add_part = [&](ByteRange part) {
-    if (handle.order.HasOverlap(part) ||
-        state_->extents.GetValidRanges(handle.replica_number, part).empty() ||
-        !partial_discards_.AddDiscard(handle.replica_number, part))
+    if (handle.order.HasOverlap(part) || state_->extents.GetValidRanges(handle.layer_number, part).empty() ||
+        SplitDiscard(*state_, *handle.replica->head, part).front().NeedsExtent() ||
+        !partial_discards_.AddDiscard(handle.layer_number, part))
       return;
     CountRareBranch("store.discards_merged");
     Request request{.type = RecordType::kWriteZeroes,
@@ -514,9 +553,9 @@ void JournaledStore::FreeDiscardedUnits(const Mutation& discard) {
 }
 
 void JournaledStore::ScheduleExtentRelease() {
-  if (state_->deleted_replicas.empty() || release_timer_.IsPending()) return;
+  if (state_->removed_owners.empty() || release_timer_.IsPending()) return;
   release_timer_.Start(kReleaseInterval, [this] {
-    ReleaseDeletedExtents(*state_);
+    ReleaseRemovedExtents(*state_);
     checkpoints_.HandleChange();
     ScheduleExtentRelease();
   });
@@ -530,6 +569,12 @@ void JournaledStore::HandleDiskError(const absl::Status& error) {
          state_->disk.IsErrorNewerThan(blocked_reads_.front().earlier_attempt_count)) {
     ResultCallback<Buffer> callback = std::move(blocked_reads_.front().callback);
     blocked_reads_.pop_front();
+    callback(status);
+  }
+  while (!barrier_requests_.empty() &&
+         state_->disk.IsErrorNewerThan(barrier_requests_.front().request.earlier_attempt_count)) {
+    StatusCallback callback = std::move(barrier_requests_.front().request.callback);
+    barrier_requests_.pop_front();
     callback(status);
   }
   for (std::list<Request>* queue : {&waiting_metadata_, &waiting_for_extents_, &waiting_data_}) {

@@ -3,6 +3,8 @@
 #include "absl/container/node_hash_map.h"
 #include "store/checkpoint_scheduler.h"
 #include "store/extent_trimmer.h"
+#include "store/layer_ranges.h"
+#include "store/layered_snapshot_store.h"
 #include "store/mutation_pipeline.h"
 #include "store/partial_discards.h"
 #include "store/replica_reader.h"
@@ -11,7 +13,7 @@
 namespace sidewinder {
 
 // A mounted store. Admits requests as space allows, and connects the components that carry them out.
-class JournaledStore final : public Store {
+class JournaledStore final : public Store, private MutationQueue {
  public:
   // `state` has just been checkpointed, so the journal is empty.
   JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> state);
@@ -22,13 +24,15 @@ class JournaledStore final : public Store {
   WriteMark GetWriteMark() const override;
   std::vector<WriteMark> GetMountHistory() const override;
 
+  SnapshotStore& GetSnapshotStore() override { return snapshots_; }
+
   std::vector<ReplicaId> ListReplicas() const override;
   void CreateReplica(ReplicaId replica_id, std::string metadata, StatusCallback callback) override;
   void DeleteReplica(ReplicaId replica_id, StatusCallback callback) override;
 
   const std::string& GetMetadata(ReplicaId replica_id) const override;
   uint64_t GetAllocatedBytes(ReplicaId replica_id) const override {
-    return state_->extents.GetExtentCount(GetHandle(replica_id).replica_number) * state_->layout.extent_size;
+    return CountLayerExtents(state_->extents, GetHead(replica_id)) * state_->layout.extent_size;
   }
   uint64_t GetLastWriteSequence(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetWidenedIntentRanges(ReplicaId replica_id, size_t max_range_count) const override;
@@ -41,7 +45,7 @@ class JournaledStore final : public Store {
   bool HasLostWrites(ReplicaId replica_id) const override;
   bool MayLackLastWrites(ReplicaId replica_id) const override;
   std::map<ReplicaId, RangeSet> GetSuspectRanges() const override;
-  void SetDamageHandler(Task handler) override { checkpoints_.SetDamageHandler(std::move(handler)); }
+  void SetDamageHandler(Task handler) override;
   uint64_t GetUnprotectedBytes(ReplicaId replica_id) const override;
   std::vector<ByteRange> GetUnprotectedRanges(ReplicaId replica_id, ByteRange range) const override;
   void ProtectRange(ReplicaId replica_id, ByteRange range, StatusCallback callback) override;
@@ -73,18 +77,7 @@ class JournaledStore final : public Store {
   void Probe(ProbeKind kind, StatusCallback callback) override;
 
  private:
-  // A mutation that has not been admitted, and has changed nothing yet.
-  struct Request {
-    RecordType type{};
-    ReplicaId replica_id = 0;
-    ByteRange range;
-    Buffer data;
-    StoreWriteOptions options;
-    StatusCallback callback;
-    uint64_t earlier_attempt_count = 0;
-
-    bool IsData() const { return type == RecordType::kWrite || type == RecordType::kWriteZeroes; }
-  };
+  using Request = MutationRequest;
   // A read that overlaps a failed mutation, whose outcome after a crash is still unknown.
   struct BlockedRead {
     ReplicaId replica_id = 0;
@@ -95,9 +88,28 @@ class JournaledStore final : public Store {
     uint64_t earlier_attempt_count = 0;
   };
 
+  // A request of SubmitAfterEarlierRecords.
+  struct BarrierRequest {
+    uint64_t sequence = 0;
+    Request request;
+  };
+
+  void SubmitRequest(Request request) override;
+  void SubmitAfterEarlierRecords(Request request) override;
+  void AdmitRequestNow(Request request) override { AdmitRequest(request); }
+  bool CanAdmitRequest() const override { return !IsFailingWrites() && journal_.HasSpaceForMetadata(); }
+  bool AcceptsDirectWrites() const override { return pipeline_.AcceptsDirectWrites(); }
+  ReplicaHandle* FindUsableHandle(ReplicaId replica_id) override;
+  ReplicaHandle& GetLayerHandle(Layer& layer) override;
+  absl::Status CheckLayerLimit() const override { return CheckReplicaLimit(/*new_replica_count=*/0); }
+  void CreateReplicaWithParent(ReplicaId replica_id, const std::string& metadata,
+                               absl::AnyInvocable<absl::StatusOr<Layer*>()> find_parent,
+                               StatusCallback callback) override;
+
   const ReplicaHandle& GetHandle(ReplicaId replica_id) const;
-  // Returns null unless the replica exists and is not being deleted.
-  ReplicaHandle* FindUsableHandle(ReplicaId replica_id);
+  const Layer& GetHead(ReplicaId replica_id) const { return *GetHandle(replica_id).replica->head; }
+  // Returns null unless the replica or snapshot that a write or discard changes is usable.
+  ReplicaHandle* FindDataHandle(const Request& request);
   template <typename Callback>
   void PostResult(Callback callback, absl::Status status);
 
@@ -105,10 +117,9 @@ class JournaledStore final : public Store {
   // See WriteBackCache::Client.
   size_t CountOutstandingWrites() const;
   bool HasWriteWaitedRecently() const;
-  ResultCallback<Buffer> ReportDamage(ByteRange range, ResultCallback<Buffer> callback);
   void SubmitMetadata(RecordType type, ReplicaId replica_id, const std::string& metadata,
-                      StatusCallback callback);
-  void SubmitRequest(Request request);
+                      absl::AnyInvocable<absl::StatusOr<Layer*>()> find_parent, StatusCallback callback);
+  void ReleaseCompletedBarriers();
   // Returns false, and starts to reclaim space, if `request` has to wait.
   bool EnsureSpace(const Request& request);
   bool LacksExtents(const Request& request);
@@ -119,8 +130,10 @@ class JournaledStore final : public Store {
   void AdmitWaitingRequests();
   void AdmitRequest(Request& request);
   absl::Status PlanData(const Request& request, Mutation& mutation);
-  absl::Status PlanMetadata(const Request& request, Mutation& mutation);
-  absl::Status AddHandle(ReplicaId replica_id);
+  absl::Status PlanMetadata(RecordType type, ReplicaId replica_id, const std::string& metadata,
+                            Mutation& mutation);
+  absl::Status CheckReplicaLimit(size_t new_replica_count) const;
+  absl::Status AddHandle(ReplicaId replica_id, Layer* parent);
   void HandleApplied(const Mutation& mutation);
   void FreeDiscardedUnits(const Mutation& discard);
   void ScheduleExtentRelease();
@@ -129,6 +142,7 @@ class JournaledStore final : public Store {
   EventLoop& loop_;
   const std::unique_ptr<StoreState> state_;
   absl::node_hash_map<ReplicaId, ReplicaHandle> handles_;
+  std::map<LayerNumber, ReplicaHandle> layer_handles_;  // Of the layers other than heads, once they are used.
   SequenceTracker sequences_;
   Journal journal_;
   RelocationPlanner relocations_{*state_};
@@ -140,8 +154,12 @@ class JournaledStore final : public Store {
   MarkWriter mark_writer_{loop_, state_->device, state_->disk, state_->superblock.checksum_seed, [this] {
                             return StoredMark{GetWriteMark(), sequences_.GetCompletedSequence()};
                           }};
+  LayeredSnapshotStore snapshots_{
+      loop_, *state_, *this, reader_, relocations_, checkpoints_, pipeline_.mutations()};
+  Task on_damage_ = [] {};
   Timer release_timer_{loop_};
-  // The caller's own limits bound these four.
+  // The caller's own limits bound these five.
+  std::list<BarrierRequest> barrier_requests_;
   std::list<Request> waiting_metadata_;
   std::list<Request> waiting_data_;
   std::list<Request>

@@ -6,6 +6,8 @@ namespace sidewinder {
 
 using ExtentIndex = uint32_t;    // A physical extent of the data area.
 using ReplicaNumber = uint32_t;  // A short name of a replica on one disk. Non-zero and never reused.
+using LayerNumber = uint32_t;    // Likewise of a layer, and from the same counter. See LayerTree.
+inline constexpr LayerNumber kMaxLayerNumber = 0x7fff'ffff;
 
 // The superblock and its copy, the start of the version table's second copy, the stored mark, the probe area,
 // the remap table and spare blocks. A disk has no store if all of it is zero.
@@ -71,6 +73,9 @@ struct StoreLayout {
   }
   uint64_t GetExtentOffset(uint64_t extent) const {
     return AlignUp(GetTablePageOffset(GetTablePageCount()), kMiB) + extent * extent_size;
+  }
+  uint64_t GetExtentIndex(uint64_t disk_offset) const {
+    return (disk_offset - GetExtentOffset(0)) / extent_size;
   }
   ByteRange GetExtentRange(ExtentIndex extent) const { return {GetExtentOffset(extent), extent_size}; }
   // Where `extent` stores the byte at `replica_offset`.

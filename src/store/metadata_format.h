@@ -12,7 +12,7 @@ namespace sidewinder {
 
 inline constexpr uint64_t kStoreMagic = 0x52444e5745444953;  // "SIDEWNDR"
 inline constexpr uint32_t kStoreFormatVersion = 4;
-inline constexpr uint64_t kStoreFeatures = 0b1001;  // See pb::Superblock::incompatible_features.
+inline constexpr uint64_t kStoreFeatures = 0b1011;  // See pb::Superblock::incompatible_features.
 
 // Precedes a serialized message. The checksum covers the rest of the header and the message.
 struct MessageHeader {

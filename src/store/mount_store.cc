@@ -8,6 +8,7 @@
 #include "store/checksum.h"
 #include "store/journal_replay.h"
 #include "store/journaled_store.h"
+#include "store/layer_records.h"
 #include "store/partly_written_blocks.h"
 #include "store/run_concurrently.h"
 
@@ -21,7 +22,8 @@ constexpr size_t kWriteBackConcurrency = 128;
 absl::Status ValidateReplicas(const StoreState& state) {
   absl::btree_set<ReplicaId> replica_ids;
   for (const auto& [replica_number, replica] : state.replicas) replica_ids.insert(replica.replica_id);
-  if (replica_ids.size() == state.replicas.size() && replica_ids.size() <= state.layout.max_replica_count) {
+  if (replica_ids.size() == state.replicas.size() &&
+      CountReplicaSlots(replica_ids.size(), state.layers.layers().size()) <= state.layout.max_replica_count) {
     return absl::OkStatus();
   }
   return absl::DataLossError(fmt::format("invalid replicas: replica_count={} distinct_id_count={}",
@@ -127,9 +129,7 @@ class Mount {
     ExtentMap& extents = state_->extents;
     SW_RETURN_IF_ERROR(extents.table().FinishLoading(state_->area.IsAllocated() ? 2 : 1,
                                                      DecodeTableVersionSums(checkpoint_)));
-    std::vector<ReplicaNumber> replica_numbers;
-    for (const auto& [replica_number, replica] : state_->replicas) replica_numbers.push_back(replica_number);
-    SW_RETURN_IF_ERROR(extents.IndexTable(replica_numbers));
+    SW_RETURN_IF_ERROR(extents.IndexTable(ListExtentOwners(*state_)));
     for (const ExtentIndex extent : state_->area.extents()) {
       if (!extents.allocator().IsClaimable(extent))
         return absl::DataLossError(fmt::format("the reserved extent={} belongs to a replica", extent));
@@ -320,6 +320,7 @@ class Mount {
   }
 
   void FlagLostWrites() {
+    FinishLayerReplay(*state_, has_lost_writes_);
     for (auto& [replica_number, replica] : state_->replicas) replica.may_lack_last_writes |= may_lack_batch_;
     if (!has_lost_writes_) return;
     checkpoint_.set_has_lost_writes(true);
@@ -359,6 +360,8 @@ class Mount {
   EventLoop& loop_;
   std::unique_ptr<StoreState> state_;
   const StoreLayout layout_;
+  const std::list<Mutation> no_mutations_;
+  ReplicaReader reader_{loop_, *state_, no_mutations_};  // Write-back needs it for inherited sectors.
   const bool accepts_unreadable_journal_;
   const bool is_read_only_;
   const uint64_t min_mount_count_;

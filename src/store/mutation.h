@@ -9,12 +9,20 @@ namespace sidewinder {
 
 inline constexpr uint64_t kMaxTransferSize = kMiB;  // Of a read or a write.
 
+// Metadata is ordered as one byte after the data.
+inline constexpr ByteRange kDataRange{0, kMaxVolumeSize};
+inline constexpr ByteRange kMetadataRange{kMaxVolumeSize, 1};
+inline constexpr ByteRange kWholeReplicaRange{0, kMetadataRange.end()};
+
 struct Mutation;
 
-// What a mounted store knows about a replica beyond its durable state.
+// What a mounted store knows about a replica beyond its durable state. The mutations of another layer than a
+// head have a handle without a replica.
 struct ReplicaHandle {
   ReplicaId replica_id = 0;
   ReplicaNumber replica_number = 0;
+  LayerNumber layer_number = 0;  // Takes the next write. It is pending while a seal is in flight.
+  LayerNumber tree_number = 0;
   StoredReplica* replica = nullptr;  // Null until the creation is durable, and once the deletion is.
   bool is_deleting = false;
   WriteOrder<Mutation> order;
@@ -31,6 +39,7 @@ struct Mutation {
   StatusCallback callback;  // Null after a failure.
   absl::InlinedVector<JournalEntry, 1> entries;
   bool writes_records_first = false;  // The direct writes overwrite valid data.
+  bool is_layer_copy = false;  // It fills or repairs a layer, so it has no replica, sequence or intent.
 
   // The progress in MutationPipeline.
   uint64_t earlier_attempt_count = 0;  // See RetryingDisk::GetAttemptCount.

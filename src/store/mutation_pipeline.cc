@@ -11,8 +11,7 @@ constexpr uint64_t kDiscardBytesPerIteration = kGiB;
 constexpr uint64_t kMaxImmediateDiscardSize = kMiB;
 
 bool IsLargeDiscard(const Mutation& mutation) {
-  return mutation.entries.front().record.type == RecordType::kWriteZeroes &&
-         mutation.range.length > kMaxImmediateDiscardSize;
+  return mutation.entries.front().record.IsDiscard() && mutation.range.length > kMaxImmediateDiscardSize;
 }
 
 // The device work that the applied mutations have left to write-back, checksum passes and checkpoints.
@@ -43,7 +42,7 @@ void MutationPipeline::SubmitMutation(Mutation new_mutation) {
   });
   for (JournalEntry& entry : mutation.entries) {
     entry.record.sequence = sequences_.AllocateSequence();
-    if (entry.record.HasExtent()) state_.extents.PinExtent(entry.record.extent);
+    if (entry.record.NamesExtent()) state_.extents.PinExtent(entry.record.extent);
     if (entry.record.type == RecordType::kStagedWrite) state_.extents.PinExtent(entry.record.operand);
     if (entry.record.IsDirect()) LockDirectData(entry.record);
     journal_.AppendEntry(entry, mutation.traffic_class, AddPendingWrite(mutation));
@@ -119,7 +118,7 @@ void MutationPipeline::ApplyDeferredDiscards() {
        deferred_discards_.pop_front()) {
     Mutation& discard = *deferred_discards_.front();
     byte_count += kMaxImmediateDiscardSize;
-    state_.extents.ForEachExtent(discard.handle->replica_number, discard.range,
+    state_.extents.ForEachExtent(discard.entries.front().record.layer_number, discard.range,
                                  [&](ByteRange part, ExtentIndex) { byte_count += part.length; });
     ApplyMutation(discard);
   }
@@ -133,7 +132,7 @@ void MutationPipeline::ApplyEntries(const Mutation& mutation) {
     if (entry.record.type == RecordType::kRelocation) ConfirmRecord(entry.record);
     ApplyEntry(state_, entry);
     if (entry.record.type == RecordType::kStagedWrite) state_.extents.UnpinExtent(entry.record.operand);
-    if (entry.record.HasExtent()) state_.extents.UnpinExtent(entry.record.extent);
+    if (entry.record.NamesExtent()) state_.extents.UnpinExtent(entry.record.extent);
     sequences_.RecordCompletion(entry.record.sequence);
   }
   if (mutation.traffic_class != TrafficClass::kBackground) return;

@@ -9,9 +9,9 @@ constexpr size_t kMaxPartialUnitCount = 16384;
 
 }  // namespace
 
-bool PartialDiscards::AddDiscard(ReplicaNumber replica_number, ByteRange range) {
+bool PartialDiscards::AddDiscard(LayerNumber layer_number, ByteRange range) {
   const ByteRange unit = AlignOutward(range, unit_size_);
-  const Key key{replica_number, unit.offset};
+  const Key key{layer_number, unit.offset};
   if (units_.size() >= kMaxPartialUnitCount && !units_.contains(key)) units_.clear();
   RangeSet& ranges = units_[key];
   ranges.Add(range);
@@ -20,9 +20,9 @@ bool PartialDiscards::AddDiscard(ReplicaNumber replica_number, ByteRange range) 
   return true;
 }
 
-void PartialDiscards::RemoveRange(ReplicaNumber replica_number, ByteRange range) {
-  auto unit = units_.lower_bound({replica_number, AlignDown(range.offset, unit_size_)});
-  while (unit != units_.end() && unit->first < Key(replica_number, range.end())) {
+void PartialDiscards::RemoveRange(LayerNumber layer_number, ByteRange range) {
+  auto unit = units_.lower_bound({layer_number, AlignDown(range.offset, unit_size_)});
+  while (unit != units_.end() && unit->first < Key(layer_number, range.end())) {
     unit->second.Remove(range);
     unit = unit->second.IsEmpty() ? units_.erase(unit) : std::next(unit);
   }

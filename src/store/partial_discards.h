@@ -14,11 +14,11 @@ class PartialDiscards {
 
   // `range` lies in one unit, and no write of it may be in flight. Returns true, and forgets the unit, if all
   // of that is now discarded.
-  bool AddDiscard(ReplicaNumber replica_number, ByteRange range);
-  void RemoveRange(ReplicaNumber replica_number, ByteRange range);
+  bool AddDiscard(LayerNumber layer_number, ByteRange range);
+  void RemoveRange(LayerNumber layer_number, ByteRange range);
 
  private:
-  using Key = std::pair<ReplicaNumber, uint64_t>;  // With the offset of the unit.
+  using Key = std::pair<LayerNumber, uint64_t>;  // With the offset of the unit.
 
   const uint64_t unit_size_;
   absl::btree_map<Key, RangeSet> units_;

@@ -7,11 +7,11 @@ namespace sidewinder {
 bool RelocationPlanner::PlanWrite(JournalRecord record, const Buffer& data, bool is_sequential,
                                   Mutation& mutation) {
   const ByteRange range = record.range;
-  const Key key = MakeKey(record.replica_number, range.offset);
+  const Key key = MakeKey(record.layer_number, range.offset);
   const ByteRange extent_range{key.second, state_.layout.extent_size};
   if (!range.IsAligned(kBlockSize)) return false;
   if (range.offset == extent_range.offset && (is_sequential || range == extent_range)) {
-    CancelRelocations(record.replica_number, range);
+    CancelRelocations(record.layer_number, range);
     if (!CanStartRelocation(record, *mutation.handle)) return false;
     relocations_[key].replacement = state_.extents.AllocateReplacement(record.extent);
   }
@@ -71,9 +71,9 @@ bool RelocationPlanner::CanStartRelocation(const JournalRecord& record, const Re
          state_.cache.IsRangeIdle(layout.GetExtentRange(allocator.GetNextReplacement()));
 }
 
-void RelocationPlanner::CancelRelocations(ReplicaNumber replica_number, ByteRange range) {
-  auto position = relocations_.lower_bound(MakeKey(replica_number, range.offset));
-  while (position != relocations_.end() && position->first < Key(replica_number, range.end()))
+void RelocationPlanner::CancelRelocations(LayerNumber layer_number, ByteRange range) {
+  auto position = relocations_.lower_bound(MakeKey(layer_number, range.offset));
+  while (position != relocations_.end() && position->first < Key(layer_number, range.end()))
     position = CancelRelocation(position);
 }
 
@@ -93,14 +93,14 @@ RelocationPlanner::RelocationMap::iterator RelocationPlanner::CancelRelocation(
 }
 
 void RelocationPlanner::RedirectRecord(JournalRecord& record) const {
-  const auto position = relocations_.find(MakeKey(record.replica_number, record.range.offset));
+  const auto position = relocations_.find(MakeKey(record.layer_number, record.range.offset));
   if (position == relocations_.end()) return;
   CountRareBranch("store.write_follows_relocation");
   record.operand = std::exchange(record.extent, position->second.replacement) + uint64_t{1};
 }
 
 void RelocationPlanner::FinishRelocation(const JournalRecord& record) {
-  relocations_.erase(MakeKey(record.replica_number, record.range.offset));
+  relocations_.erase(MakeKey(record.layer_number, record.range.offset));
   state_.extents.UnpinExtent(record.extent);
   ++released_count_;
 }

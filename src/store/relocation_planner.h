@@ -17,7 +17,7 @@ class RelocationPlanner {
   // to follow it.
   bool PlanWrite(JournalRecord record, const Buffer& data, bool is_sequential, Mutation& mutation);
   // Every other change of data must be passed to CancelRelocations, and its write records to RedirectRecord.
-  void CancelRelocations(ReplicaNumber replica_number, ByteRange range);
+  void CancelRelocations(LayerNumber layer_number, ByteRange range);
   void RedirectRecord(JournalRecord& record) const;
   // Cancels those that no write has continued since the last call.
   void CancelIdleRelocations();
@@ -37,11 +37,11 @@ class RelocationPlanner {
     bool is_idle = false;
     bool is_complete = false;  // Its last record is planned, so it can no longer be cancelled.
   };
-  using Key = std::pair<ReplicaNumber, uint64_t>;  // The replica, and the extent's offset in it.
+  using Key = std::pair<LayerNumber, uint64_t>;  // The layer, and the extent's offset in it.
   using RelocationMap = absl::btree_map<Key, Relocation>;
 
-  Key MakeKey(ReplicaNumber replica_number, uint64_t offset) const {
-    return {replica_number, AlignDown(offset, state_.layout.extent_size)};
+  Key MakeKey(LayerNumber layer_number, uint64_t offset) const {
+    return {layer_number, AlignDown(offset, state_.layout.extent_size)};
   }
   bool CanStartRelocation(const JournalRecord& record, const ReplicaHandle& handle) const;
   // Has no effect on a complete relocation. Returns the next position.

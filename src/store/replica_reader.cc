@@ -1,103 +1,249 @@
 #include "store/replica_reader.h"
 
 #include "base/coverage.h"
+#include "base/damage.h"
+#include "store/layer_ranges.h"
 #include "store/ranges.h"
 
 namespace sidewinder {
 namespace {
 
-// Calls `visit` with each run of valid units inside `range`, which lies in one extent.
-template <typename Visitor>
-void ForEachValidRange(const StoreLayout& layout, ByteRange range, uint64_t valid_units, Visitor visit) {
-  const uint64_t extent_start = AlignDown(range.offset, layout.extent_size);
-  ForEachBitRun(valid_units, layout.GetUnitSize(), [&](ByteRange run) {
-    visit(range.Intersect({extent_start + run.offset, run.length}));
-  });
+absl::StatusOr<Buffer> RejectPoison(const Poison& poison, uint64_t offset, absl::StatusOr<Buffer> data) {
+  std::vector<ByteRange> damaged_ranges;
+  std::vector<SectorChecksum> lost_checksums;
+  for (uint64_t position = 0; data.ok() && position < data->size(); position += kSectorSize) {
+    if (!poison.IsPoisoned(data->span().subspan(position))) continue;
+    AppendRange(damaged_ranges, {offset + position, kSectorSize});
+    lost_checksums.push_back(poison.LoadLostChecksum(data->span().subspan(position)));
+  }
+  if (damaged_ranges.empty()) return data;
+  CountRareBranch("store.damaged_read");
+  return MakeDamageError(damaged_ranges, poison.HasUnreadableSector(data->span()), lost_checksums);
 }
 
 }  // namespace
 
-std::span<uint8_t> ReplicaReader::Read::GetOutput(ByteRange part) {
-  if (output.empty()) output = Buffer::AllocateZeroed(range.length);
-  return output.span().subspan(part.offset - range.offset, part.length);
-}
-
-void ReplicaReader::Read::OverrideSectors(ByteRange source_range, const uint8_t* source) {
-  if (!source_range.Overlaps(range)) return;
-  const ByteRange overlap = source_range.Intersect(range);
-  if (source == nullptr) {
-    std::ranges::fill(GetOutput(overlap), 0);
-  } else {
-    std::copy_n(source + (overlap.offset - source_range.offset), overlap.length, GetOutput(overlap).data());
-  }
-  for (uint64_t offset = overlap.offset; offset < overlap.end(); offset += kSectorSize)
-    overridden_sectors[(offset - range.offset) / kSectorSize] = true;
-}
-
-void ReplicaReader::Read::OverrideSectors(const Mutation& mutation) {
-  for (const JournalEntry& entry : mutation.entries) {
-    if (entry.record.ChangesData()) OverrideSectors(entry.GetPayloadRange(), entry.GetSectors().data());
-  }
-}
-
-void ReplicaReader::ReadRange(ReplicaNumber replica_number, ByteRange range, TrafficClass traffic_class,
-                              ResultCallback<Buffer> callback, ReadMode mode) {
-  const auto position =
-      reads_.emplace(std::piecewise_construct, std::tuple(replica_number, range.offset), std::tuple());
-  Read& read = position->second;
-  read.range = range;
-  read.mode = mode;
-  read.callback = std::move(callback);
-  state_.extents.ForEachExtent(replica_number, range,
-                               [&](ByteRange part, ExtentIndex extent) { PlanPart(read, part, extent); });
-  for (Part& part : read.parts) StartPart(position, part, traffic_class);
-  if (read.pending_count > 0) return;
-  ++read.pending_count;
-  loop_.Post(scope_.Bind([this, position] { HandleCompletion(position, absl::OkStatus()); }));
+SectorSet ReplicaReader::Read::SelectSectors(ByteRange part) const {
+  return ~SectorSet() >> (kMaxTransferSize - part.length) / kSectorSize
+                             << (part.offset - range.offset) / kSectorSize;
 }
 
 template <typename Visitor>
-void ReplicaReader::ForEachNearbyRead(ReplicaNumber replica_number, ByteRange range, Visitor visit) {
-  for (auto read =
-           reads_.lower_bound({replica_number, range.offset - std::min(range.offset, kMaxTransferSize)});
-       read != reads_.end() && read->first < std::pair(replica_number, range.end()); ++read)
+void ReplicaReader::Read::ForEachRun(const SectorSet& sectors, ByteRange part, Visitor visit) const {
+  const auto contains = [&](uint64_t offset) { return sectors[(offset - range.offset) / kSectorSize]; };
+  for (uint64_t offset = part.offset; offset < part.end(); offset += kSectorSize) {
+    const uint64_t start = offset;
+    while (offset < part.end() && contains(offset)) offset += kSectorSize;
+    if (start < offset) visit(ByteRange{start, offset - start});
+  }
+}
+
+void ReplicaReader::Read::ResolveSectors(ByteRange part, const uint8_t* source, bool is_top_layer) {
+  if (output.empty()) output = Buffer::AllocateZeroed(range.length);
+  uint8_t* destination = output.data() + (part.offset - range.offset);
+  source == nullptr ? std::fill_n(destination, part.length, 0)
+                    : std::copy_n(source, part.length, destination);
+  for (uint64_t offset = part.offset; offset < part.end(); offset += kSectorSize) {
+    const size_t index = (offset - range.offset) / kSectorSize;
+    unresolved_sectors[index] = false;
+    if (parent_sectors) (*parent_sectors)[index] = !is_top_layer;
+  }
+}
+
+void ReplicaReader::Read::OverrideSectors(const JournalEntry& entry) {
+  const JournalRecord& record = entry.record;
+  const ByteRange source_range = entry.GetPayloadRange();
+  if (!record.ChangesData() || !source_range.Overlaps(range)) return;
+  const uint8_t* source = entry.GetSectors().data();
+  const bool changes_top_layer = replica_number != 0
+                                     ? record.replica_number == replica_number
+                                     : record.layer_number == layer_number && mode != ReadMode::kInherited;
+  if (changes_top_layer) {
+    const ByteRange overlap = source_range.Intersect(range);
+    ResolveSectors(overlap, source == nullptr ? nullptr : source + (overlap.offset - source_range.offset));
+  } else if (record.HasExtent()) {
+    OverrideParts(record.extent, source_range, source);
+  }
+}
+
+void ReplicaReader::Read::OverrideParts(ExtentIndex extent, ByteRange source_range, const uint8_t* source) {
+  for (const Part& part : parts) {
+    if (part.extent != extent || !part.range.Overlaps(source_range)) continue;
+    ForEachRun(part.sectors & unresolved_sectors, part.range.Intersect(source_range), [&](ByteRange run) {
+      ResolveSectors(run, source + (run.offset - source_range.offset), part.is_top_layer);
+    });
+  }
+}
+
+void ReplicaReader::ReadRange(const Layer& layer, ByteRange range, TrafficClass traffic_class,
+                              ResultCallback<Buffer> callback, ReadMode mode) {
+  const auto position = AddRead(layer, range, traffic_class, mode, std::move(callback));
+  Read& read = position->second;
+  if (layer.state == LayerState::kHead && mode != ReadMode::kInherited)
+    read.replica_number = layer.replica_number;
+  read.unresolved_sectors = read.SelectSectors(range);
+  StartFirstRound(position, layer);
+}
+
+void ReplicaReader::ReadUnmergedSectors(const Layer& child, ByteRange range, UnmergedCallback callback) {
+  const auto sectors = std::make_shared<SectorSet>();
+  const auto position =
+      AddRead(child, range, TrafficClass::kBackground, ReadMode::kUnmerged,
+              [sectors, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
+                callback(std::move(data), *sectors);
+              });
+  Read& read = position->second;
+  read.parent_sectors = sectors;
+  state_.extents.ForEachExtent(child.parent->number, range, [&](ByteRange part, ExtentIndex extent) {
+    read.unresolved_sectors |= SelectValidSectors(read, part, extent);
+  });
+  StartFirstRound(position, child);
+}
+
+ResultCallback<Buffer> ReplicaReader::ReportDamage(uint64_t offset, ResultCallback<Buffer> callback) const {
+  return [this, offset, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
+    callback(RejectPoison(state_.device.poison(), offset, std::move(data)));
+  };
+}
+
+const Layer* ReplicaReader::FindOwnerLayer(uint64_t disk_offset) const {
+  return state_.layers.FindLayer(state_.extents.FindExtentOwner(disk_offset));
+}
+
+bool ReplicaReader::HasInheritedData(ByteRange disk_range) const {
+  const Layer* layer = FindOwnerLayer(disk_range.offset);
+  return layer != nullptr && layer->parent != nullptr &&
+         !ListInheritedRanges(state_.extents, *layer,
+                              {state_.extents.GetReplicaOffset(disk_range.offset), disk_range.length})
+              .empty();
+}
+
+// The contents of a released extent or a removed layer do not matter.
+void ReplicaReader::ReadInheritedData(ByteRange disk_range, ResultCallback<Buffer> callback) {
+  const Layer* layer = FindOwnerLayer(disk_range.offset);
+  if (layer == nullptr)
+    return loop_.Post(
+        scope_.Bind(std::bind_front(std::move(callback), Buffer::AllocateZeroed(disk_range.length))));
+  ReadRange(*layer, {state_.extents.GetReplicaOffset(disk_range.offset), disk_range.length},
+            TrafficClass::kMetadata, std::move(callback), ReadMode::kInherited);
+}
+
+template <typename Visitor>
+void ReplicaReader::ForEachNearbyRead(LayerNumber tree_number, ByteRange range, Visitor visit) {
+  for (auto read = reads_.lower_bound({tree_number, range.offset - std::min(range.offset, kMaxTransferSize)});
+       read != reads_.end() && read->first < std::pair(tree_number, range.end()); ++read)
     visit(read->second);
 }
 
 void ReplicaReader::HandleApplied(const Mutation& mutation) {
-  ForEachNearbyRead(mutation.handle->replica_number, mutation.range,
-                    [&](Read& read) { read.OverrideSectors(mutation); });
+  ForEachNearbyRead(mutation.handle->tree_number, mutation.range, [&](Read& read) {
+    for (const JournalEntry& entry : mutation.entries) read.OverrideSectors(entry);
+  });
 }
 
 void ReplicaReader::HandleMarkerResolved(ByteRange disk_range, const uint8_t* data) {
-  const ReplicaNumber replica_number = reads_.empty() ? 0 : state_.extents.FindOwner(disk_range.offset);
-  if (replica_number == 0) return;
+  const Layer* layer = reads_.empty() ? nullptr : FindOwnerLayer(disk_range.offset);
+  if (layer == nullptr) return;
+  const ExtentIndex extent = state_.layout.GetExtentIndex(disk_range.offset);
   const ByteRange range{state_.extents.GetReplicaOffset(disk_range.offset), disk_range.length};
-  ForEachNearbyRead(replica_number, range, [&](Read& read) { read.OverrideSectors(range, data); });
+  ForEachNearbyRead(layer->tree_number, range, [&](Read& read) { read.OverrideParts(extent, range, data); });
 }
 
-void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent) {
-  const StoreLayout& layout = state_.layout;
-  const uint64_t valid_units =
-      state_.extents.GetValidUnits(extent) & GetRangeMask(range, layout.GetUnitSize());
-  const uint64_t displacement = layout.GetDiskOffset(extent, range.offset) - range.offset;
+ReplicaReader::ReadMap::iterator ReplicaReader::AddRead(const Layer& layer, ByteRange range,
+                                                        TrafficClass traffic_class, ReadMode mode,
+                                                        ResultCallback<Buffer> callback) {
+  const auto position =
+      reads_.emplace(std::piecewise_construct, std::tuple(layer.tree_number, range.offset), std::tuple());
+  Read& read = position->second;
+  read.range = range;
+  read.layer_number = layer.number;
+  read.traffic_class = traffic_class;
+  read.mode = mode;
+  read.callback = std::move(callback);
+  return position;
+}
+
+void ReplicaReader::StartFirstRound(ReadMap::iterator position, const Layer& top_layer) {
+  StartRound(position, top_layer);
+  if (position->second.pending_count == 0)
+    loop_.Post(scope_.Bind([this, position] { FinishRead(position); }));
+}
+
+void ReplicaReader::StartRound(ReadMap::iterator position, const Layer& top_layer) {
+  Read& read = position->second;
+  const Layer* end_layer = read.mode == ReadMode::kUnmerged ? top_layer.parent->parent : nullptr;
+  SectorSet unassigned_sectors = read.unresolved_sectors;
+  for (const Layer* layer = &top_layer; layer != end_layer && unassigned_sectors.any();
+       layer = layer->parent) {
+    const bool is_top_layer = layer == &top_layer;
+    if (!is_top_layer || read.mode != ReadMode::kInherited) {
+      state_.extents.ForEachExtent(layer->number, read.range, [&](ByteRange part, ExtentIndex extent) {
+        PlanPart(read, part, extent, *layer, is_top_layer, unassigned_sectors);
+      });
+    }
+    if (layer->parent == nullptr) break;
+    for (const ByteRange zeroed_range : ListZeroedRanges(state_.extents, *layer, read.range)) {
+      read.unresolved_sectors &= ~(unassigned_sectors & read.SelectSectors(zeroed_range));
+      unassigned_sectors &= read.unresolved_sectors;
+    }
+  }
+  read.unresolved_sectors ^= unassigned_sectors;
+  for (Part& part : std::span(read.parts).subspan(read.finished_part_count)) StartPart(position, part);
+}
+
+void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent, const Layer& layer,
+                             bool is_top_layer, SectorSet& unassigned_sectors) {
+  SectorSet sectors = SelectValidSectors(read, range, extent) & unassigned_sectors;
+  for (const Part& part : std::span(read.parts).first(read.finished_part_count)) {
+    if (part.extent == extent) sectors &= ~part.sectors;
+  }
+  if (sectors.none()) return;
+  const uint64_t displacement = state_.layout.GetDiskOffset(extent, range.offset) - range.offset;
+  state_.cache.ForEachCachedRange(
+      {range.offset + displacement, range.length}, [&](ByteRange disk_range, const uint8_t* data) {
+        const ByteRange cached_range{disk_range.offset - displacement, disk_range.length};
+        if (!cached_range.Overlaps(range)) return;
+        read.ForEachRun(sectors, cached_range.Intersect(range), [&](ByteRange run) {
+          read.ResolveSectors(run, data + (run.offset - cached_range.offset), is_top_layer);
+        });
+      });
+  sectors &= read.unresolved_sectors;
+  if (layer.parent != nullptr && read.mode != ReadMode::kReloadChecksums)
+    sectors ^= SelectInheritedSectors(read, range, extent, sectors);
+  unassigned_sectors &= read.unresolved_sectors & ~sectors;
   uint64_t start = range.end();
   uint64_t end = range.offset;
-  ForEachValidRange(layout, range, valid_units, [&](ByteRange valid_range) {
-    state_.cache.ForEachCachedRange(
-        {valid_range.offset + displacement, valid_range.length}, [&](ByteRange cached, const uint8_t* data) {
-          read.OverrideSectors({cached.offset - displacement, cached.length}, data);
-        });
-    for (uint64_t offset = valid_range.offset; offset < valid_range.end(); offset += kSectorSize) {
-      if (read.IsOverridden(offset)) continue;
-      start = std::min(start, offset);
-      end = offset + kSectorSize;
-    }
+  read.ForEachRun(sectors, range, [&](ByteRange run) {
+    start = std::min(start, run.offset);
+    end = run.end();
   });
-  if (start >= end) return;
-  const ByteRange uncached{start, end - start};
-  read.parts.push_back({uncached, extent, valid_units & GetRangeMask(uncached, layout.GetUnitSize()),
-                        state_.extents.IsProtected(extent)});
+  if (start < end)
+    read.parts.push_back(
+        {{start, end - start}, sectors, extent, state_.extents.IsProtected(extent), is_top_layer});
+}
+
+SectorSet ReplicaReader::SelectValidSectors(const Read& read, ByteRange range, ExtentIndex extent) const {
+  const uint64_t unit_size = state_.layout.GetUnitSize();
+  const uint64_t extent_start = AlignDown(range.offset, state_.layout.extent_size);
+  SectorSet sectors;
+  ForEachBitRun(state_.extents.GetValidUnits(extent) & GetRangeMask(range, unit_size), unit_size,
+                [&](ByteRange run) {
+                  sectors |= read.SelectSectors(range.Intersect({extent_start + run.offset, run.length}));
+                });
+  return sectors;
+}
+
+SectorSet ReplicaReader::SelectInheritedSectors(const Read& read, ByteRange range, ExtentIndex extent,
+                                                const SectorSet& sectors) const {
+  SectorSet inherited_sectors;
+  read.ForEachRun(sectors, range, [&](ByteRange run) {
+    ForEachPart(run, kBlockSize, [&](ByteRange block) {
+      const uint64_t offset = AlignDown(state_.layout.GetDiskOffset(extent, block.offset), kBlockSize);
+      if (state_.split_blocks.FindKnownMarker(offset) == BlockMarker::kInherit)
+        inherited_sectors |= read.SelectSectors(block);
+    });
+  });
+  return inherited_sectors;
 }
 
 ByteRange ReplicaReader::GetDiskRange(const Part& part) const {
@@ -106,7 +252,8 @@ ByteRange ReplicaReader::GetDiskRange(const Part& part) const {
 
 // The extent's pin keeps a delayed read from returning the data of its next owner. Reads do not share the
 // load of a checksum page, so none waits for another's slow operation.
-void ReplicaReader::StartPart(ReadMap::iterator position, Part& part, TrafficClass traffic_class) {
+void ReplicaReader::StartPart(ReadMap::iterator position, Part& part) {
+  const TrafficClass traffic_class = position->second.traffic_class;
   state_.extents.PinExtent(part.extent);
   ++position->second.pending_count;
   state_.device.Read(AlignOutward(GetDiskRange(part), kBlockSize), traffic_class,
@@ -127,34 +274,51 @@ void ReplicaReader::StartPart(ReadMap::iterator position, Part& part, TrafficCla
 }
 
 void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Status& status) {
-  position->second.status.Update(status);
-  if (--position->second.pending_count > 0) return;
-  const auto node = reads_.extract(position);
-  Read& read = node.mapped();
-  if (read.mode == ReadMode::kIncludeUnappliedWrites) {
-    for (const Mutation& mutation : mutations_) {
-      if (mutation.handle->replica_number == node.key().first) read.OverrideSectors(mutation);
-    }
-  }
-  for (const Part& part : read.parts) {
-    if (read.status.ok()) {
-      Buffer data = part.blocks.Slice(part.range.offset % kBlockSize, part.range.length);
-      if (part.is_protected) VerifyPart(part, data.span());
-      CopyPart(read, part, std::move(data));
-    }
+  Read& read = position->second;
+  read.status.Update(status);
+  if (--read.pending_count > 0) return;
+  for (; read.finished_part_count < read.parts.size(); ++read.finished_part_count) {
+    Part& part = read.parts[read.finished_part_count];
+    if (read.status.ok()) FinishPart(read, part);
     if (part.is_protected) state_.checksums.UnpinRange(GetDiskRange(part));
-    state_.extents.UnpinExtent(part.extent);
   }
-  if (!read.status.ok()) return read.callback(read.status);
-  read.callback(read.output.empty() ? Buffer::AllocateZeroed(read.range.length) : std::move(read.output));
+  // After a deletion, a merge may have given the extents to a head that has overwritten them.
+  const Layer* layer = FindTopLayer(read);
+  if (layer == nullptr && read.mode != ReadMode::kInherited)
+    read.status.Update(absl::NotFoundError("the replica or snapshot was deleted during the read"));
+  if (layer != nullptr && read.status.ok() && read.unresolved_sectors.any()) {
+    CountRareBranch("store.read_continued_in_parent");
+    StartRound(position, *layer);
+  }
+  if (read.pending_count == 0) FinishRead(position);
 }
 
-void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data) const {
-  const auto fill_marked = [](std::span<uint8_t> sectors, BlockMarker) { std::ranges::fill(sectors, 0); };
+void ReplicaReader::FinishPart(Read& read, Part& part) const {
+  Buffer data = std::exchange(part.blocks, {}).Slice(part.range.offset % kBlockSize, part.range.length);
+  SectorSet sectors = part.sectors & read.unresolved_sectors;
+  if (part.is_protected) sectors &= ~VerifyPart(read, part, data.span());
+  if (read.output.empty() && !read.parent_sectors && sectors.count() * kSectorSize == read.range.length) {
+    read.output = std::move(data);
+    read.unresolved_sectors.reset();
+    return;
+  }
+  read.ForEachRun(sectors, part.range, [&](ByteRange run) {
+    read.ResolveSectors(run, data.data() + (run.offset - part.range.offset), part.is_top_layer);
+  });
+}
+
+SectorSet ReplicaReader::VerifyPart(const Read& read, const Part& part, std::span<uint8_t> data) const {
+  const auto get_offset = [&](std::span<uint8_t> sectors) -> uint64_t {
+    return part.range.offset + (sectors.data() - data.data());
+  };
+  SectorSet inherited_sectors;
+  const auto handle_marker = [&](std::span<uint8_t> sectors, BlockMarker marker) {
+    if (marker == BlockMarker::kZero) return static_cast<void>(std::ranges::fill(sectors, 0));
+    inherited_sectors |= read.SelectSectors({get_offset(sectors), sectors.size()});
+  };
   state_.checksums.VerifySectors(
-      GetDiskRange(part), data, fill_marked, [&](std::span<uint8_t> sector, SectorChecksum checksum) {
-        const uint8_t* new_data =
-            FindDirectWrite(part.extent, part.range.offset + (sector.data() - data.data()));
+      GetDiskRange(part), data, handle_marker, [&](std::span<uint8_t> sector, SectorChecksum checksum) {
+        const uint8_t* new_data = FindDirectWrite(part.extent, get_offset(sector));
         if (new_data == nullptr) {
           const Poison& poison = state_.device.poison();
           checksum != kUnknownChecksum && !poison.IsUnreadable(sector) ? poison.FillSectors(sector)
@@ -166,6 +330,33 @@ void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data) const 
         CountRareBranch("store.read_during_direct_write");
         std::copy_n(new_data, kSectorSize, sector.data());
       });
+  return inherited_sectors;
+}
+
+const Layer* ReplicaReader::FindTopLayer(const Read& read) const {
+  if (read.replica_number != 0) {
+    const auto replica = state_.replicas.find(read.replica_number);
+    return replica == state_.replicas.end() ? nullptr : replica->second.head;
+  }
+  const Layer* layer = state_.layers.FindLayer(read.layer_number);
+  if (layer == nullptr || read.mode == ReadMode::kInherited) return layer;
+  const bool is_usable =
+      read.mode == ReadMode::kUnmerged ? layer->parent != nullptr : layer->state != LayerState::kDeleted;
+  return is_usable ? layer : nullptr;
+}
+
+void ReplicaReader::FinishRead(ReadMap::iterator position) {
+  const auto node = reads_.extract(position);
+  Read& read = node.mapped();
+  for (const Part& part : read.parts) state_.extents.UnpinExtent(part.extent);
+  if (!read.status.ok()) return read.callback(read.status);
+  if (read.mode == ReadMode::kIncludeUnappliedWrites) {
+    for (const Mutation& mutation : mutations_) {
+      if (mutation.handle->replica_number != read.replica_number) continue;
+      for (const JournalEntry& entry : mutation.entries) read.OverrideSectors(entry);
+    }
+  }
+  read.callback(read.output.empty() ? Buffer::AllocateZeroed(read.range.length) : std::move(read.output));
 }
 
 const uint8_t* ReplicaReader::FindDirectWrite(ExtentIndex extent, uint64_t offset) const {
@@ -179,21 +370,6 @@ const uint8_t* ReplicaReader::FindDirectWrite(ExtentIndex extent, uint64_t offse
     }
   }
   return nullptr;
-}
-
-void ReplicaReader::CopyPart(Read& read, const Part& part, Buffer data) const {
-  if (read.output.empty() && part.range == read.range &&
-      part.valid_units == GetRangeMask(part.range, state_.layout.GetUnitSize())) {
-    read.output = std::move(data);
-    return;
-  }
-  uint8_t* output = read.GetOutput(part.range).data();
-  ForEachValidRange(state_.layout, part.range, part.valid_units, [&](ByteRange range) {
-    for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
-      const uint64_t position = offset - part.range.offset;
-      if (!read.IsOverridden(offset)) std::memcpy(output + position, data.data() + position, kSectorSize);
-    }
-  });
 }
 
 }  // namespace sidewinder

@@ -35,6 +35,7 @@ struct SplitBlocks::Completion {
   Task on_finished;
   bool has_pinned_checksums = false;
   Buffer stored_blocks;
+  Buffer inherited_blocks;  // Empty unless a marker needs them.
   int pending_read_count = 1;
 };
 
@@ -93,6 +94,10 @@ void SplitBlocks::WriteZeroData(ByteRange range) {
 void SplitBlocks::DiscardRange(ByteRange range) {
   EraseSplitBlocks(range);
   cache_.DiscardRange(range);
+  // A later write may split these blocks again, and inherit other data.
+  for (auto position = inheriting_completions_.lower_bound(AlignDown(range.offset, kBlockGroupSize));
+       position != inheriting_completions_.end() && position->first < range.end(); ++position)
+    std::erase_if(position->second->offsets, [&](uint64_t offset) { return range.Overlaps({offset, 1}); });
 }
 
 BlockChecksums SplitBlocks::ComputeCachedChecksums(uint64_t offset) const {
@@ -164,25 +169,33 @@ void SplitBlocks::HandleSplitWrite(ByteRange range) {
 }
 
 bool SplitBlocks::CompleteMarkedBlock(uint64_t offset) {
-  const std::optional<BlockMarker> marker =
-      table_.marker_codec().DecodeMarker(table_.GetKnownChecksums(offset));
+  const std::optional<BlockMarker> marker = FindKnownMarker(offset);
   const auto position = marker ? blocks_.find(offset) : blocks_.end();
-  if (position == blocks_.end()) return false;
+  if (position == blocks_.end() ||
+      (marker == BlockMarker::kInherit && parent_reader_->HasInheritedData({offset, kBlockSize})))
+    return false;
   SplitBlock& block = position->second;
   block.marked_sectors = kAllSectors;
   block.marker = *marker;
   const Buffer data = Buffer::Allocate(kBlockSize);
-  ResolveMarker(offset, cache_.GetMissingSectors(offset), data, block);
+  ResolveMarker(offset, cache_.GetMissingSectors(offset), data, /*inherited_block=*/{}, block);
   cache_.CompleteBlock(offset, data, /*unverified_sectors=*/0);
   return true;
 }
 
-void SplitBlocks::ResolveMarker(uint64_t offset, SectorMask sectors, const Buffer& data, SplitBlock& block) {
+void SplitBlocks::ResolveMarker(uint64_t offset, SectorMask sectors, const Buffer& data,
+                                const Buffer& inherited_block, SplitBlock& block) {
   ForEachBitRun(sectors & block.marked_sectors, kSectorSize, [&](ByteRange run) {
     CountRareBranch("store.marker_resolved");
-    std::fill_n(data.data() + run.offset, run.length, 0);
-    std::fill_n(block.checksums.begin() + GetIndexInBlock(run.offset), run.length / kSectorSize,
-                GetZeroSectorChecksum());
+    const auto checksums = block.checksums.begin() + GetIndexInBlock(run.offset);
+    if (block.marker == BlockMarker::kInherit && !inherited_block.empty()) {
+      CountRareBranch("store.block_completed_from_parent");
+      std::copy_n(inherited_block.data() + run.offset, run.length, data.data() + run.offset);
+      std::ranges::copy(ComputeSectorChecksums(data.span().subspan(run.offset, run.length)), checksums);
+    } else {
+      std::fill_n(data.data() + run.offset, run.length, 0);
+      std::fill_n(checksums, run.length / kSectorSize, GetZeroSectorChecksum());
+    }
     on_resolved_({offset + run.offset, run.length}, data.data() + run.offset);
   });
 }
@@ -194,18 +207,55 @@ void SplitBlocks::CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished
   const auto completion =
       std::make_shared<Completion>(Completion{std::move(offsets), range, std::move(on_finished)});
   const auto finish_read = [this, completion] {
-    if (--completion->pending_read_count == 0) FinishCompletion(*completion);
+    if (--completion->pending_read_count > 0) return;
+    NeedsInheritedData(*completion) ? ReadInheritedData(completion) : FinishCompletion(*completion);
   };
-  disk_.Read(range, [&completion = *completion, finish_read](Buffer stored_blocks) {
-    completion.stored_blocks = std::move(stored_blocks);
-    finish_read();
-  });
-  completion->has_pinned_checksums = blocks_.lower_bound(range.offset) != blocks_.lower_bound(range.end());
-  if (!completion->has_pinned_checksums) return;
-  table_.PinRange(range, /*reloads_pages=*/false, [&](uint64_t page_index) {
+  const auto is_marked = [this](uint64_t offset) {
+    return blocks_.contains(offset) && FindKnownMarker(offset);
+  };
+  if (std::ranges::all_of(completion->offsets, is_marked)) {
+    completion->stored_blocks = Buffer::AllocateZeroed(range.length);
+  } else {
     ++completion->pending_read_count;
-    AwaitChecksumPage(page_index, finish_read);
-  });
+    disk_.Read(range, [&completion = *completion, finish_read](Buffer stored_blocks) {
+      completion.stored_blocks = std::move(stored_blocks);
+      finish_read();
+    });
+  }
+  completion->has_pinned_checksums = blocks_.lower_bound(range.offset) != blocks_.lower_bound(range.end());
+  if (completion->has_pinned_checksums) {
+    table_.PinRange(range, /*reloads_pages=*/false, [&](uint64_t page_index) {
+      ++completion->pending_read_count;
+      AwaitChecksumPage(page_index, finish_read);
+    });
+  }
+  finish_read();
+}
+
+bool SplitBlocks::NeedsInheritedData(const Completion& completion) const {
+  const auto has_inherit_marker = [this](uint64_t offset) {
+    const BlockChecksums checksums = table_.GetKnownChecksums(offset);
+    const BlockChecksums& marker = table_.marker_codec().EncodeMarker(BlockMarker::kInherit);
+    return !std::ranges::equal(checksums, marker, std::not_fn(AreChecksumsEqual));
+  };
+  return completion.has_pinned_checksums && std::ranges::any_of(completion.offsets, has_inherit_marker) &&
+         parent_reader_->HasInheritedData(completion.range);
+}
+
+void SplitBlocks::ReadInheritedData(const std::shared_ptr<Completion>& completion) {
+  const auto position =
+      inheriting_completions_.emplace(AlignDown(completion->range.offset, kBlockGroupSize), completion.get());
+  auto read_parent = [this, completion](Disk&, StatusCallback done) {
+    parent_reader_->ReadInheritedData(
+        completion->range, [completion, done = std::move(done)](absl::StatusOr<Buffer> blocks) mutable {
+          if (blocks.ok()) completion->inherited_blocks = *blocks;
+          done(blocks.status());
+        });
+  };
+  disk_.Run(read_parent, RunOnSuccess([this, completion, position] {
+              inheriting_completions_.erase(position);
+              FinishCompletion(*completion);
+            }));
 }
 
 void SplitBlocks::AwaitChecksumPage(uint64_t page_index, Task on_loaded) {
@@ -229,7 +279,10 @@ void SplitBlocks::FinishCompletion(Completion& completion) {
     // If the block was split only during the read, write-back starts another completion.
     if (!completion.has_pinned_checksums && blocks_.contains(offset)) continue;
     const Buffer stored_block = completion.stored_blocks.Slice(offset - completion.range.offset, kBlockSize);
-    has_succeeded &= CompleteBlock(offset, has_gaps ? Buffer::CopyFrom(stored_block.span()) : stored_block);
+    const Buffer& inherited = completion.inherited_blocks;
+    has_succeeded &= CompleteBlock(
+        offset, has_gaps ? Buffer::CopyFrom(stored_block.span()) : stored_block,
+        inherited.empty() ? Buffer() : inherited.Slice(offset - completion.range.offset, kBlockSize));
   }
   if (completion.has_pinned_checksums) table_.UnpinRange(completion.range);
   if (has_succeeded) return completion.on_finished();
@@ -241,24 +294,38 @@ void SplitBlocks::FinishCompletion(Completion& completion) {
 
 // A block that cannot be retained is written with its unverified sectors as they were read. Those keep the
 // checksums that the table has.
-bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block) {
+bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block, const Buffer& inherited_block) {
   const SectorMask missing_sectors = cache_.GetMissingSectors(offset);
   if (missing_sectors == 0) return true;  // A later write or discard has covered the block.
   const bool is_unreadable = device_.poison().CountUnreadableSectors(stored_block.span()) == kSectorsPerBlock;
   const auto position = blocks_.find(offset);
   const bool is_split = position != blocks_.end();
   SplitBlock block = is_split ? position->second : SplitBlock{};
-  const SectorMask unverified_sectors =
+  SectorMask unverified_sectors =
       is_split ? VerifySectors(offset, missing_sectors, stored_block, block) : missing_sectors;
+  unverified_sectors |= RejectUnreadableInheritance(missing_sectors, inherited_block, block);
   if (unverified_sectors != 0 && (is_split || is_unreadable)) {
     if (cache_.RetainBlock(offset)) return true;
     if (is_unreadable && !device_.PreserveBlock(offset)) return false;
     CountRareBranch("store.block_completed_unverified");
   }
-  ResolveMarker(offset, missing_sectors, stored_block, block);
+  ResolveMarker(offset, missing_sectors, stored_block, inherited_block, block);
   if (is_split) position->second = block;
   cache_.CompleteBlock(offset, stored_block, unverified_sectors);
   return true;
+}
+
+SectorMask SplitBlocks::RejectUnreadableInheritance(SectorMask sectors, const Buffer& inherited_block,
+                                                    SplitBlock& block) const {
+  if (inherited_block.empty() || block.marker != BlockMarker::kInherit) return 0;
+  SectorMask unreadable_sectors = 0;
+  ForEachSector(sectors & block.marked_sectors, [&](size_t index) {
+    if (!device_.poison().IsUnreadable(inherited_block.span().subspan(index * kSectorSize))) return;
+    unreadable_sectors |= 1 << index;
+    block.checksums[index] = kUnknownChecksum;
+  });
+  block.marked_sectors &= ~unreadable_sectors;
+  return unreadable_sectors;
 }
 
 SectorMask SplitBlocks::VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,

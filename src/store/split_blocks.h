@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "absl/container/btree_map.h"
 #include "store/checksum_table.h"
 
@@ -31,6 +33,18 @@ struct SplitBlockList {
 // checkpoints start I/O.
 class SplitBlocks final : private WriteBackCache::BlockCompleter {
  public:
+  // Supplies the contents of `inherit` markers.
+  class ParentReader {
+   public:
+    // False if they are zeroes in all of `range`.
+    virtual bool HasInheritedData(ByteRange range) const = 0;
+    // The result has poison in its damaged sectors. It holds until DiscardRange.
+    virtual void ReadInheritedData(ByteRange range, ResultCallback<Buffer> callback) = 0;
+
+   protected:
+    ~ParentReader() = default;
+  };
+
   using ResolutionHandler = absl::AnyInvocable<void(ByteRange, const uint8_t*)>;
 
   SplitBlocks(RetryingDisk& disk, BadBlockDisk& device, WriteBackCache& cache, ChecksumTable& table,
@@ -38,6 +52,13 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
 
   // `handler` gets the range and the contents of marked sectors when write-back has completed their block.
   void SetResolutionHandler(ResolutionHandler handler) { on_resolved_ = std::move(handler); }
+
+  // Required before the first write-back.
+  void SetParentReader(ParentReader& reader) { parent_reader_ = &reader; }
+  // Returns the marker of the block at `offset`, if it has one and that is in memory.
+  std::optional<BlockMarker> FindKnownMarker(uint64_t offset) const {
+    return table_.marker_codec().DecodeMarker(table_.GetKnownChecksums(offset));
+  }
 
   // `range` lies in one block group, `blocks` starts with the blocks that it touches, and `checksums` are
   // those of its sectors.
@@ -74,18 +95,25 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   void CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) override;
   void HandleSplitWrite(ByteRange range) override;
 
-  // Returns false unless the block is split and its marker is in memory.
+  // Returns false unless the block is split and its marker is in memory and stands for zeroes.
   bool CompleteMarkedBlock(uint64_t offset);
   void AwaitChecksumPage(uint64_t page_index, Task on_loaded);
+  bool NeedsInheritedData(const Completion& completion) const;
+  void ReadInheritedData(const std::shared_ptr<Completion>& completion);
   void FinishCompletion(Completion& completion);
   // Returns false if the block can be neither completed nor retained.
-  bool CompleteBlock(uint64_t offset, const Buffer& stored_block);
+  // `inherited_block` is empty for zeroes, here and below.
+  bool CompleteBlock(uint64_t offset, const Buffer& stored_block, const Buffer& inherited_block);
   // Poisons each of `sectors` that fails its checksum in `stored_block`, and adds the markers and the
   // checksums of the result to `block`. Returns the sectors whose data or checksum is unavailable.
   SectorMask VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,
                            SplitBlock& block) const;
+  // Removes the marker from each of `sectors` whose inherited data is unreadable, and returns those.
+  SectorMask RejectUnreadableInheritance(SectorMask sectors, const Buffer& inherited_block,
+                                         SplitBlock& block) const;
   // Gives the marked ones of `sectors` their contents in `data`, and their checksums in `block`.
-  void ResolveMarker(uint64_t offset, SectorMask sectors, const Buffer& data, SplitBlock& block);
+  void ResolveMarker(uint64_t offset, SectorMask sectors, const Buffer& data, const Buffer& inherited_block,
+                     SplitBlock& block);
 
   RetryingDisk& disk_;
   BadBlockDisk& device_;  // Below `disk_`.
@@ -94,6 +122,8 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   const ReservedArea& area_;
   const ExtentMap& extents_;
   ResolutionHandler on_resolved_ = [](ByteRange, const uint8_t*) {};
+  ParentReader* parent_reader_ = nullptr;
+  std::multimap<uint64_t, Completion*> inheriting_completions_;    // Reading from a parent. By block group.
   absl::btree_map<uint64_t, SplitBlock> blocks_;                   // By offset.
   absl::flat_hash_map<uint64_t, std::vector<Task>> page_waiters_;  // By the index of a page being loaded.
 };

@@ -12,6 +12,7 @@
 #include "base/write_mark.h"
 #include "disk/disk.h"
 #include "store/disk_area.h"
+#include "store/snapshot_store.h"
 
 namespace sidewinder {
 
@@ -89,6 +90,9 @@ class Store {
   // See IsMarkCovered. At most 64 entries.
   virtual std::vector<WriteMark> GetMountHistory() const = 0;
 
+  virtual SnapshotStore& GetSnapshotStore() = 0;
+  const SnapshotStore& GetSnapshotStore() const { return const_cast<Store*>(this)->GetSnapshotStore(); }
+
   virtual std::vector<ReplicaId> ListReplicas() const = 0;
   // Fails with AlreadyExists, or ResourceExhausted at the disk's replica limit. `metadata` is opaque to the
   // store.
@@ -98,7 +102,7 @@ class Store {
   // These four require that the replica exists. They reflect at least every successful mutation, and the last
   // three also every write that may still take effect after a failure.
   virtual const std::string& GetMetadata(ReplicaId replica_id) const = 0;
-  virtual uint64_t GetAllocatedBytes(ReplicaId replica_id) const = 0;     // In whole extents.
+  virtual uint64_t GetAllocatedBytes(ReplicaId replica_id) const = 0;     // The extents of its head layer.
   virtual uint64_t GetLastWriteSequence(ReplicaId replica_id) const = 0;  // The maximum stored.
   // Sorted, disjoint ranges that contain every write since the last ClearIntent, torn writes included.
   // They may extend past the end of the volume.
@@ -110,7 +114,7 @@ class Store {
                                                         size_t max_range_count) const = 0;
   // For a replica with unprotected data: whether GetIntentRanges may include sectors that were not written.
   virtual bool IsIntentWidened(ReplicaId replica_id) const = 0;
-  // The sorted, disjoint parts of `range` that may hold non-zero data.
+  // The sorted, disjoint parts of `range` that may hold non-zero data, inherited data included.
   virtual std::vector<ByteRange> GetAllocatedRanges(ReplicaId replica_id, ByteRange range) const = 0;
 
   // Set from a mount that skipped a torn or missing record, which may have been a write of this replica with

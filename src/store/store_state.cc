@@ -1,5 +1,6 @@
 #include "store/store_state.h"
 
+#include "store/layer_records.h"
 #include "store/ranges.h"
 
 namespace sidewinder {
@@ -32,8 +33,7 @@ void ApplyWrite(StoreState& state, const JournalEntry& entry) {
     PadUnitRemainders(state, record.range, record.extent);
     state.split_blocks.WriteSectors(disk_range, entry.payload, entry.checksums);
   }
-  const uint64_t written_units = GetRangeMask(record.range, state.layout.GetUnitSize());
-  state.extents.SetValidUnits(record.extent, state.extents.GetValidUnits(record.extent) | written_units);
+  state.extents.AddValidUnits(record.extent, GetRangeMask(record.range, state.layout.GetUnitSize()));
 }
 
 // Whole units become invalid. The rest of `range` is zeroed where it is valid.
@@ -50,10 +50,28 @@ void ZeroExtentPart(StoreState& state, ByteRange range, ExtentIndex extent) {
   state.extents.SetValidUnits(extent, valid_units & ~GetRangeMask(units, unit_size));
 }
 
-void ZeroRange(StoreState& state, ReplicaNumber replica_number, ByteRange range) {
-  state.extents.ForEachExtent(replica_number, range, [&](ByteRange part, ExtentIndex extent) {
-    ZeroExtentPart(state, part, extent);
-  });
+void ZeroRange(StoreState& state, LayerNumber layer_number, ByteRange range) {
+  state.extents.ForEachExtent(
+      layer_number, range, [&](ByteRange part, ExtentIndex extent) { ZeroExtentPart(state, part, extent); });
+}
+
+void WriteZeroMarkers(StoreState& state, const JournalRecord& record) {
+  const uint64_t unit_size = state.layout.GetUnitSize();
+  PadUnitRemainders(state, record.range, record.extent);
+  ForEachPart(record.GetDiskRange(state.layout), unit_size,
+              [&](ByteRange part) { state.split_blocks.WriteZeroes(part); });
+  state.extents.AddValidUnits(record.extent, GetRangeMask(record.range, unit_size));
+}
+
+// Requires that the record's layer exists.
+void ApplyDataChange(StoreState& state, const JournalEntry& entry) {
+  const JournalRecord& record = entry.record;
+  if (record.HasExtent()) return ApplyWrite(state, entry);
+  if (record.type == RecordType::kWriteZeroMarkers) return WriteZeroMarkers(state, record);
+  ZeroRange(state, record.layer_number, record.range);
+  if (record.type == RecordType::kSetZeroBits &&
+      state.layers.FindLayer(record.layer_number)->parent != nullptr)
+    state.extents.AddValidUnits(record.extent, record.operand);
 }
 
 // True if the replicas can be filled without the reserved area, but not with it.
@@ -99,10 +117,10 @@ std::vector<ByteRange> ListSuspectRanges(const StoreState& state) {
   return ranges;
 }
 
-void ProtectData(StoreState& state, ReplicaNumber replica_number, ByteRange range, const Buffer& data) {
+void ProtectData(StoreState& state, LayerNumber layer_number, ByteRange range, const Buffer& data) {
   const uint64_t unit_size = state.layout.GetUnitSize();
   state.extents.ForEachExtent(
-      replica_number, AlignInward(range, unit_size), [&](ByteRange part, ExtentIndex extent) {
+      layer_number, AlignInward(range, unit_size), [&](ByteRange part, ExtentIndex extent) {
         if (state.extents.IsProtected(extent)) return;
         const std::span<const uint8_t> bytes = data.span().subspan(part.offset - range.offset, part.length);
         if (state.device.poison().HasUnreadableSector(bytes)) return;
@@ -112,47 +130,41 @@ void ProtectData(StoreState& state, ReplicaNumber replica_number, ByteRange rang
       });
 }
 
-void ReleaseDeletedExtents(StoreState& state) {
-  if (state.deleted_replicas.empty()) return;
-  const ReplicaNumber replica_number = state.deleted_replicas.back();
-  const uint64_t end = state.extents.GetOffsetAfterExtents(replica_number, kExtentsPerReleaseStep);
-  ZeroRange(state, replica_number, {0, end});
-  if (end == kMaxVolumeSize) state.deleted_replicas.pop_back();
+void ReleaseRemovedExtents(StoreState& state) {
+  for (size_t count = 0; !state.removed_owners.empty() && count < kExtentsPerReleaseStep;) {
+    const LayerNumber owner = state.removed_owners.back();
+    const uint64_t end = state.extents.GetOffsetAfterExtents(owner, kExtentsPerReleaseStep);
+    count += state.extents.GetExtentCount(owner);
+    ZeroRange(state, owner, {0, end});
+    if (end == kMaxVolumeSize) state.removed_owners.pop_back();
+  }
 }
 
+// A record of type kAdoptExtent took effect when it was planned, or in ClaimRecordExtent.
 void ApplyEntry(StoreState& state, const JournalEntry& entry) {
   const JournalRecord& record = entry.record;
-  if (record.type == RecordType::kCreateReplica) {
+  if (record.ChangesLayerList()) return ApplyLayerEntry(state, entry);
+  if (record.type == RecordType::kCreateReplica && !state.replicas.contains(record.replica_number)) {
     state.replicas[record.replica_number].replica_id = record.operand;
-    state.last_replica_number = std::max(state.last_replica_number, record.replica_number);
+    AddFirstHead(state, record.replica_number, record.layer_number);
   }
-  const auto replica = state.replicas.find(record.replica_number);
-  if (replica == state.replicas.end()) return;
-  replica->second.last_write_sequence = std::max(replica->second.last_write_sequence, record.host_sequence);
+  const auto position = state.replicas.find(record.replica_number);
+  StoredReplica* replica = position == state.replicas.end() ? nullptr : &position->second;
+  if (record.ChangesData() && ((replica != nullptr && replica->head->number == record.layer_number) ||
+                               state.layers.FindLayer(record.layer_number) != nullptr))
+    ApplyDataChange(state, entry);
+  if (replica == nullptr) return;
+  replica->last_write_sequence = std::max(replica->last_write_sequence, record.host_sequence);
   if (record.ChangesData() && record.host_sequence != 0) {
-    replica->second.intact_write_sequence.reset();
-    replica->second.replayed_writes.reset();
-  }
-  switch (record.type) {
-    case RecordType::kWrite:
-    case RecordType::kDirectWrite:
-    case RecordType::kRelocation:
-    case RecordType::kStagedWrite:
-      return ApplyWrite(state, entry);
-    case RecordType::kWriteZeroes:
-      return ZeroRange(state, record.replica_number, record.range);
-    case RecordType::kCreateReplica:
-    case RecordType::kSetMetadata:
-      replica->second.metadata.assign(entry.payload.data(), entry.payload.data() + record.range.length);
-      replica->second.has_lost_writes = false;
-      replica->second.may_lack_last_writes = false;
-      return;
-    case RecordType::kDeleteReplica:
-      state.replicas.erase(replica);
-      state.deleted_replicas.push_back(record.replica_number);
-      return ReleaseDeletedExtents(state);
-    case RecordType::kConfirm:
-      return;
+    replica->intact_write_sequence.reset();
+    replica->replayed_writes.reset();
+  } else if (record.type == RecordType::kCreateReplica || record.type == RecordType::kSetMetadata) {
+    replica->metadata.assign(entry.payload.data(), entry.payload.data() + record.range.length);
+    replica->has_lost_writes = false;
+    replica->may_lack_last_writes = false;
+  } else if (record.type == RecordType::kDeleteReplica) {
+    DeleteReplicaLayers(state, *replica);
+    state.replicas.erase(position);
   }
 }
 

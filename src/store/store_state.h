@@ -8,6 +8,7 @@
 #include "store/extent_map.h"
 #include "store/intent_map.h"
 #include "store/journal_format.h"
+#include "store/layer_tree.h"
 #include "store/metadata_format.h"
 #include "store/split_blocks.h"
 
@@ -22,6 +23,7 @@ struct StoredReplica {
   bool may_lack_last_writes = false;
   std::optional<uint64_t> intact_write_sequence;
   std::optional<ReplayedWrites> replayed_writes;
+  Layer* head = nullptr;
 };
 
 // The contents of a store: the last checkpoint plus the durable journal records. A mount builds it, and the
@@ -39,8 +41,9 @@ struct StoreState {
   ChecksumTable checksums;
   SplitBlocks split_blocks;  // Every change of `cache` goes through it.
   std::map<ReplicaNumber, StoredReplica> replicas;
-  ReplicaNumber last_replica_number = 0;
-  std::vector<ReplicaNumber> deleted_replicas;  // They still have extents. A mount releases those too.
+  LayerTree layers;
+  ReplicaNumber last_replica_number = 0;    // Also of the layers.
+  std::vector<LayerNumber> removed_owners;  // They may still have extents. A mount releases those too.
 
   pb::Checkpoint last_checkpoint;
   bool has_retained_sectors = false;  // In `last_checkpoint`, or in the one being written.
@@ -59,11 +62,11 @@ std::vector<ByteRange> ListSuspectRanges(const StoreState& state);
 
 // Stores the checksums of `data`, the present contents of `range`, in the unprotected extents of `range`.
 // Skips an extent with an unreadable block.
-void ProtectData(StoreState& state, ReplicaNumber replica_number, ByteRange range, const Buffer& data);
+void ProtectData(StoreState& state, LayerNumber layer_number, ByteRange range, const Buffer& data);
 
-// Releases a bounded number of extents of `deleted_replicas`. Releasing a whole replica at once could block
+// Releases a bounded number of extents of `removed_owners`. Releasing a whole layer at once could block
 // the event loop for longer than the stall timeout.
-void ReleaseDeletedExtents(StoreState& state);
+void ReleaseRemovedExtents(StoreState& state);
 
 // Gives a durable record its effect, other than its intent. Normal operation and replay both use it, so they
 // cannot disagree. Overlapping records must be applied in order of sequence, and the record's extent must be

@@ -7,12 +7,16 @@
 namespace sidewinder {
 
 // How many extents PlanWrite would allocate.
-uint32_t CountMissingExtents(const StoreState& state, ReplicaNumber replica_number, ByteRange range);
+uint32_t CountMissingExtents(const StoreState& state, LayerNumber layer_number, ByteRange range);
 
 // Allocates the extents, and chooses for each part between the journal, a direct write and a relocation.
 void PlanWrite(StoreState& state, RelocationPlanner& relocations, const Buffer& data, uint64_t host_sequence,
                bool allows_direct_writes, Mutation& mutation);
 
-void PlanWriteZeroes(RelocationPlanner& relocations, uint64_t host_sequence, Mutation& mutation);
+// How many extents PlanWriteZeroes would allocate in `layer`.
+uint32_t CountMissingDiscardExtents(const StoreState& state, const Layer& layer, ByteRange range);
+
+void PlanWriteZeroes(StoreState& state, RelocationPlanner& relocations, uint64_t host_sequence,
+                     Mutation& mutation);
 
 }  // namespace sidewinder
