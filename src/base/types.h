@@ -24,10 +24,9 @@ inline constexpr uint64_t kTiB = 1024 * kGiB;
 inline constexpr uint64_t kSectorSize = 512;      // Alignment of guest requests.
 inline constexpr uint64_t kBlockSize = 4 * kKiB;  // Unit of dirty tracking and hashing.
 inline constexpr uint64_t kMaxVolumeSize = 8 * kTiB;
-// Two replicas and one replacement, so a volume has one move at a time.
-inline constexpr int kFullLayoutReplicaCount = 3;
-// The slots of a state file. A stored layout of an earlier release, or one rebuilt after a restore of etcd,
-// can fill them.
+inline constexpr int kDefaultReplicaCount = 2;
+// The slots of a state file. Three replicas and a replacement fill them. So can a stored layout of an earlier
+// release, or one rebuilt after a restore of etcd.
 inline constexpr int kMaxReplicaCount = 4;
 
 constexpr uint64_t AlignDown(uint64_t value, uint64_t alignment) { return value - value % alignment; }

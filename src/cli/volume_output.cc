@@ -128,6 +128,7 @@ std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume
   std::vector<TableRow> rows = {{"name:", volume.name()},
                                 {"size:", FormatSize(volume.size_bytes())},
                                 {"state:", FormatVolumeState(arguments, volume)},
+                                {"replicas:", std::to_string(volume.replica_count())},
                                 {"ejections:", std::to_string(volume.ejection_count())},
                                 {"host:", FormatOptionalText(volume.attachment().host())}};
   const auto add_row_if = [&](bool condition, const std::string& label, const std::string& value) {

@@ -7,6 +7,7 @@
 #include "controller/operations/move_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/orphaned_replicas.h"
+#include "controller/operations/replica_count_operations.h"
 #include "controller/operations/request_history.h"
 #include "controller/operations/restore_operations.h"
 #include "controller/operations/volume_creation.h"
@@ -51,6 +52,7 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(ResizeVolume, ResizeVolumeRequest, Volume, sidewinder::ResizeVolume(context, request))
   SW_ADMIN_METHOD(SetVolumeLimits, SetVolumeLimitsRequest, Volume,
                   sidewinder::SetVolumeLimits(context, request))
+  SW_ADMIN_METHOD(SetReplicaCount, SetReplicaCountRequest, Volume, ChangeReplicaCount(context, request))
   SW_ADMIN_METHOD(SalvageVolume, SalvageVolumeRequest, SalvageVolumeReply,
                   sidewinder::SalvageVolume(context, request))
   SW_ADMIN_METHOD(CancelRequest, CancelRequestRequest, Empty, sidewinder::CancelRequest(context, request))

@@ -34,6 +34,8 @@ void WriteTotals(const admin::ClusterStatus& status, MetricsWriter& writer) {
                    {{"up", status.up_host_count()}, {"down", status.host_count() - status.up_host_count()}});
   writer.AddGauge("sidewinder_cluster_attached_volumes", "Volumes attached for guests.",
                   status.attached_volume_count());
+  writer.AddGauge("sidewinder_cluster_three_replica_volumes", "Volumes that should have three replicas.",
+                  status.three_replica_volume_count());
   writer.AddGauge("sidewinder_cluster_moving_volumes", "Volumes with a replica being replaced.",
                   status.moving_volume_count());
   writer.AddGauge("sidewinder_cluster_resync_remaining_bytes", "Bytes left to resync or rebuild.",

@@ -362,6 +362,7 @@ absl::StatusOr<admin::ListHostsReply> FleetView::ListHosts(Freshness freshness) 
     admin::Host& host = *reply.add_hosts();
     host.set_name(name);
     host.set_version(registration->version());
+    host.set_failure_domain(registration->failure_domain());
     host.set_up(topology.IsHostUp(name));
     host.set_control_address(registration->control_address());
     host.set_volume_count(topology.GetHostVolumeCount(name));

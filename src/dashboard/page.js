@@ -290,6 +290,7 @@ function renderVolume(name, volume) {
       createRow("state", [createState(volume.state), volume.refreshed ? "" : " (not refreshed)"]),
       volume.wait_reason ? createRow("cause", volume.wait_reason) : "",
       createRow("size", formatSize(volume.size_bytes)),
+      createRow("replicas", formatCount(volume.replica_count)),
       createRow("host", createHostLink(volume)),
       createRow("ejections", formatCount(volume.ejection_count)),
       volume.activity ? createActivityRows(volume.activity) : "");

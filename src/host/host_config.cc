@@ -51,6 +51,7 @@ absl::StatusOr<HostConfig> ReadHostConfig(const std::filesystem::path& path) {
   ConfigReader reader(path);
   HostConfig config;
   config.node = ReadNodeConfig(reader, Role::kHost);
+  config.failure_domain = ReadFailureDomain(reader, /*default_domain=*/"");
   config.run_directory = reader.GetPath("run_directory", "/run/sidewinder/host");
   config.sockets = ReadSocketConfig(reader);
   config.max_data_thread_count =

@@ -11,6 +11,7 @@ namespace sidewinder {
 // packaging/examples/host.toml describes each key.
 struct HostConfig {
   NodeConfig node;
+  std::string failure_domain;  // Empty means none.
   std::filesystem::path run_directory;
   GuestSocketConfig sockets;
   size_t max_data_thread_count = 1;

@@ -73,6 +73,7 @@ std::string Replica::DescribeUnavailability() const {
 
 void ReplicaSet::ApplyLayout(MirrorContext& context) {
   const pb::VolumeLayout& layout = context.layout();
+  replica_count_ = GetReplicaCount(layout);
   has_mismatch_ = layout.has_mismatch();
   for (Replica* replica : Select()) replica->is_removed_ = true;
   for (const pb::ReplicaLocation& location : layout.replicas()) {
@@ -115,12 +116,11 @@ ReplicaMask ReplicaSet::GetSurplusMask() const {
   if (has_mismatch_) return 0;
   const ReplicaMask retiring =
       GetMask([](const Replica& replica) { return replica.location().retiring() || replica.is_removed(); });
-  if (std::popcount(GetInSyncMask() & ~retiring) >= 2) return retiring;
+  if (std::popcount(GetInSyncMask() & ~retiring) >= replica_count_) return retiring;
   // A full layout needs a free slot for the next replacement.
   const ReplicaMask last_retiring = std::bit_floor(retiring);
   const ReplicaMask occupied_mask = GetInSyncMask() | last_retiring;
-  const bool is_full =
-      std::popcount(occupied_mask) >= kFullLayoutReplicaCount && Select(~occupied_mask).empty();
+  const bool is_full = std::popcount(occupied_mask) > replica_count_ && Select(~occupied_mask).empty();
   return is_full ? last_retiring : 0;
 }
 

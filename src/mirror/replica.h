@@ -148,7 +148,8 @@ class ReplicaSet {
 
  private:
   std::array<std::unique_ptr<Replica>, kMaxReplicaCount> slots_;
-  bool has_mismatch_ = false;  // See VolumeLayout.has_mismatch.
+  int replica_count_ = kDefaultReplicaCount;  // See VolumeLayout.replica_count.
+  bool has_mismatch_ = false;                 // See VolumeLayout.has_mismatch.
 };
 
 }  // namespace sidewinder

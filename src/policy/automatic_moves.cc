@@ -41,7 +41,7 @@ using PlannedDisk = MovePlan::Disk;
 struct MoveRule {
   pb::MoveCause cause;
   MoveLimits limits;
-  bool ignores_overcommit_limit = false;
+  bool is_last_resort = false;  // The target may pass the overcommit limit, and be in the owner's domain.
   // Each returns nothing for an unsuitable candidate. The highest rank goes first.
   std::optional<double> (*rank_source)(const PlannedDisk& disk);
   std::optional<double> (*rank_replica)(const MovePlan& plan, const PlannedDisk& source,
@@ -86,7 +86,7 @@ constexpr MoveRule kFullDiskRule{
 // The overcommit limit exists to keep disks from filling, so it yields if nothing else relieves one.
 constexpr MoveRule kLastResortRule{.cause = pb::MOVE_CAUSE_FULL_DISK,
                                    .limits = {1, 16, 0.05, 8},
-                                   .ignores_overcommit_limit = true,
+                                   .is_last_resort = true,
                                    .rank_source =
                                        [](const PlannedDisk& disk) {
                                          return RankIf(disk.IsNearlyFull({}, kFullDiskFraction),
@@ -151,6 +151,33 @@ constexpr MoveRule kHotDiskRule{
         },
     .rank_replica = RankBusyReplica,
     .rank_target = RankIdleTarget};
+
+// A shared domain of two replicas risks the data, and goes before one of the owner. During a live migration
+// the owner is about to change.
+int RankDomainConflict(const MovePlan::Replica& replica) {
+  return 2 * replica.shares_peer_domain +
+         (replica.shares_owner_domain && replica.volume->standby_host().empty());
+}
+
+constexpr MoveRule kFailureDomainRule{
+    .cause = pb::MOVE_CAUSE_FAILURE_DOMAIN,
+    .limits = {2, 16, 0.02, 8},
+    .rank_source =
+        [](const PlannedDisk& disk) {
+          int rank = 0;
+          for (const MovePlan::Replica& replica : disk.replicas)
+            rank = std::max(rank, RankDomainConflict(replica));
+          return RankIf(rank > 0, rank);
+        },
+    .rank_replica =
+        [](const MovePlan&, const PlannedDisk&, const MovePlan::Replica& replica, uint64_t) {
+          return RankIf(RankDomainConflict(replica) > 0, RankDomainConflict(replica));
+        },
+    .rank_target =
+        [](const PlannedDisk&, const MovePlan::Replica&, const DiskSpace& space, const PlannedDisk& target) {
+          return RankIf(IsSafeFromFilling(target, space) && !IsDiskHot(*target.report),
+                        RankByFreeSpace(target, space));
+        }};
 
 // Returns the items that `get_rank` accepts, highest first: `sample_size` by rank, and as many of the others.
 template <typename Item>
@@ -218,9 +245,10 @@ class MoveRulePass {
   }
 
   const PlannedDisk* ChooseTarget(const PlannedDisk& source, const MovePlan::Replica& replica) const {
-    PlacementRequest request = MakeReplacementRequest(*replica.volume, replica.location->replica_id());
+    PlacementRequest request = plan_.MakeRequest(replica, rule_.cause);
     request.max_allocated_fraction = kFullDiskFraction;  // Each rule has its own limit.
-    request.ignores_overcommit_limit = rule_.ignores_overcommit_limit;
+    request.ignores_overcommit_limit = rule_.is_last_resort;
+    if (rule_.is_last_resort) request.guest_host.clear();
     request.excluded_disk_ids.push_back(source.report->disk_id());
     for (const pb::VolumeRecord::FailedTarget& failed : replica.volume->failed_targets()) {
       if (unix_milliseconds_ < failed.unix_milliseconds() + kFailedTargetDelay / 1ms)
@@ -245,9 +273,19 @@ class MoveRulePass {
   std::vector<const PlannedDisk*> targets_;
 };
 
-// Returns the rules that may have a source, judged by the servers' records alone.
-std::vector<const MoveRule*> ListTriggeredRules(const Topology& topology, const ControlPolicy& policy,
+bool HasDomainConflict(const FleetSnapshot& fleet) {
+  const DomainConflictFinder finder(fleet.topology);
+  return finder.MayFindConflicts() && std::ranges::any_of(fleet.volumes, [&](const SharedVolume& volume) {
+           return std::ranges::any_of(volume->layout().replicas(), [&](const auto& replica) {
+             return finder.HasConflict(*volume, replica);
+           });
+         });
+}
+
+// Returns the rules that may have a source, judged by the servers' records and the layouts alone.
+std::vector<const MoveRule*> ListTriggeredRules(const FleetSnapshot& fleet, const ControlPolicy& policy,
                                                 std::mt19937_64& random) {
+  const Topology& topology = fleet.topology;
   const Placer placer(topology, policy.overcommit_ratio, random);
   bool has_full_disk = false;
   bool has_flapping_disk = false;
@@ -269,6 +307,7 @@ std::vector<const MoveRule*> ListTriggeredRules(const Topology& topology, const 
   if (has_flapping_disk) rules.push_back(&kFlappingDiskRule);
   if (hot_disk_count > 0 && hot_disk_count <= kMaxHotDiskFraction * disk_count)
     rules.push_back(&kHotDiskRule);
+  if (HasDomainConflict(fleet)) rules.push_back(&kFailureDomainRule);
   return rules;
 }
 
@@ -282,7 +321,7 @@ std::vector<RepairStep> AutomaticMovePlanner::PlanMoves(const FleetSnapshot& fle
       current_time + std::max(kMinPlanInterval, kPlanIntervalPerVolume * std::ssize(fleet.volumes));
   const std::vector<RepairStep> pending_steps = UpdatePendingMoves(fleet, current_time);
   if (fleet.topology.cluster.are_automatic_moves_paused()) return {};
-  const std::vector<const MoveRule*> rules = ListTriggeredRules(fleet.topology, policy_, random_);
+  const std::vector<const MoveRule*> rules = ListTriggeredRules(fleet, policy_, random_);
   if (rules.empty() || IsRestoreInProgress(fleet)) return {};
   MovePlan plan(fleet, policy_.overcommit_ratio, random_, pending_steps);
   for (PlannedDisk& disk : plan.disks())

@@ -4,14 +4,14 @@
 
 namespace sidewinder {
 
-// Moves replicas off disks that are running out of space, that flap, or that are overloaded, in that order.
-// Deterministic. See journal/automatic-moves.md.
+// Moves replicas off disks that are running out of space, that flap, or that are overloaded, in that order,
+// and then out of failure domains that they should not share. Deterministic. See journal/automatic-moves.md.
 class AutomaticMovePlanner {
  public:
   AutomaticMovePlanner(const ControlPolicy& policy, uint64_t seed) : policy_(policy), random_(seed) {}
 
   // Returns the moves to start. They count as started in later calls, until `fleet` shows them or they have
-  // failed. Reads no volume while no disk needs a move.
+  // failed. Assesses no volume while nothing needs a move.
   std::vector<RepairStep> PlanMoves(const FleetSnapshot& fleet, MonotonicTime current_time,
                                     uint64_t unix_milliseconds);
 

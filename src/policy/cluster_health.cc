@@ -6,12 +6,14 @@
 
 #include "base/cluster_id.h"
 #include "policy/etcd_restart.h"
+#include "policy/failure_domains.h"
 #include "policy/move_history.h"
 #include "policy/outage_tracker.h"
 #include "policy/owner_suspension.h"
 #include "policy/placement.h"
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -45,6 +47,7 @@ enum Check {
   kForeignNode,
   kForeignDisk,
   kVolumeDegraded,
+  kThirdCopyMissing,
   kServerDown,
   kServerStalled,
   kServerMaintenance,
@@ -56,6 +59,8 @@ enum Check {
   kDiskDamaged,
   kDiskUnprotected,
   kResyncStuck,
+  kReplicasShareDomain,
+  kReplicaInHostDomain,
   kHostDown,
   kClientRefused,
   kReplicasOrphaned,
@@ -111,6 +116,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "return the disk to its cluster, or erase it"},
     {"VOLUME_DEGRADED", HealthCheck::WARNING, "volumes with one in-sync replica",
      "restore the server, or wait for the resync or rebuild; `volume show` says if that cannot start"},
+    {"THIRD_COPY_MISSING", HealthCheck::WARNING, "volumes with two in-sync replicas that should have three",
+     "restore the server, or wait for the resync or rebuild, which needs a third failure domain"},
     {"SERVER_DOWN", HealthCheck::WARNING, "servers down", "start the server, or declare it lost"},
     {"SERVER_STALLED", HealthCheck::WARNING, "servers with a stalled disk",
      "check the disks and their controller"},
@@ -129,6 +136,11 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
     {"DISK_UNPROTECTED", HealthCheck::WARNING, "disks with no room for checksums", "move or delete volumes"},
     {"RESYNC_STUCK", HealthCheck::WARNING, "volumes whose resync makes no progress",
      "the replica is replaced after rebuild_delay if another server has room"},
+    {"REPLICAS_SHARE_DOMAIN", HealthCheck::WARNING, "volumes with two replicas in one failure domain",
+     "wait for automatic moves, which need a disk with room in another domain"},
+    {"REPLICA_IN_HOST_DOMAIN", HealthCheck::WARNING,
+     "volumes with a replica in their host's failure domain, whose outage would block a takeover",
+     "wait for automatic moves, which need a disk with room in another domain"},
     {"HOST_DOWN", HealthCheck::WARNING, "hosts down with volumes attached",
      "start the host, or attach its volumes elsewhere with --takeover"},
     {"CLIENT_REFUSED", HealthCheck::WARNING,
@@ -197,6 +209,7 @@ Server DescribeReport(const pb::ServerRecord& server, const Topology& topology,
   description.set_maintenance_end_unix_milliseconds(server.maintenance().end_unix_milliseconds());
   description.set_unreachable_from_hosts(server.is_unreachable_from_hosts());
   description.set_version(registration.version());
+  description.set_start_unix_microseconds(registration.start_unix_microseconds());
   *description.mutable_orphaned_replicas() = server.orphaned_replicas();
   for (const auto& disk_report : report.disks()) {
     pb::admin::Disk& disk = *description.add_disks();
@@ -252,6 +265,21 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
   }
 }
 
+void FindDomainConflicts(const FleetSnapshot& fleet, Findings& findings) {
+  const DomainConflictFinder finder(fleet.topology);
+  if (!finder.MayFindConflicts()) return;
+  for (const SharedVolume& volume : fleet.volumes) {
+    const auto has_replica = [&](auto has_conflict) {
+      return std::ranges::any_of(volume->layout().replicas(), [&](const auto& replica) {
+        return (finder.*has_conflict)(*volume, replica);
+      });
+    };
+    const std::string& name = volume->layout().name();
+    findings.AddIf(has_replica(&DomainConflictFinder::SharesPeerDomain), kReplicasShareDomain, name);
+    findings.AddIf(has_replica(&DomainConflictFinder::SharesOwnerDomain), kReplicaInHostDomain, name);
+  }
+}
+
 void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& findings) {
   std::array<uint32_t, Volume::State_ARRAYSIZE> state_counts{};
   for (const SharedVolume& volume : fleet.volumes) {
@@ -271,9 +299,14 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
       if (status.moves_size() < kMaxListedMoveCount) *status.add_moves() = std::move(move);
     }
     findings.AddIf(health.state == Volume::STALLED, kVolumeStalled, name);
-    findings.AddIf((health.available_copy_count == 1 && health.state != Volume::STALLED) ||
-                       health.CountServers(std::mem_fn(&ReplicaAssessment::IsInSync)) == 1,
-                   kVolumeDegraded, name);
+    const auto has_copy_count = [&](int copy_count) {
+      return (health.available_copy_count == copy_count && health.state != Volume::STALLED) ||
+             health.CountServers(std::mem_fn(&ReplicaAssessment::IsInSync)) == copy_count;
+    };
+    const bool needs_three = GetReplicaCount(volume->layout()) == 3;
+    status.set_three_replica_volume_count(status.three_replica_volume_count() + needs_three);
+    findings.AddIf(has_copy_count(1), kVolumeDegraded, name);
+    findings.AddIf(needs_three && has_copy_count(2) && !has_copy_count(1), kThirdCopyMissing, name);
     findings.AddIf(volume->unreadable().total_bytes() > 0, kDataUnreadable, name);
     findings.AddIf(std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck), kResyncStuck, name);
     findings.AddIf(volume->status().has_disputed() || volume->last_scrub().mismatch_bytes() > 0,
@@ -320,6 +353,7 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
     findings.AddIf(!topology.IsHostUp(name) && topology.GetHostVolumeCount(name) > 0, kHostDown, name);
   }
   CountVolumes(fleet, status, findings);
+  FindDomainConflicts(fleet, findings);
   const std::vector<std::string> unsearched_servers = ListUnsearchedServers(topology);
   status.set_is_search_pending(IsSearchPending(topology));
   for (const std::string& name : unsearched_servers) findings.AddIf(true, kRestoreSearchPending, name);

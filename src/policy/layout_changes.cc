@@ -40,8 +40,8 @@ absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
                             bool is_for_outage) {
   if (FindReplica(volume, replacement.replica_id()) != nullptr) return absl::OkStatus();
   const pb::ReplicaLocation* old_replica = FindReplica(volume, old_replica_id);
-  const bool is_needed = old_replica_id == 0 ? ListKeptReplicas(volume).size() < 2
-                                             : old_replica != nullptr && !old_replica->retiring();
+  const bool is_needed =
+      old_replica_id == 0 ? LacksReplica(volume) : old_replica != nullptr && !old_replica->retiring();
   if (!is_needed) {
     return absl::FailedPreconditionError(fmt::format(
         "replica_id={:016x} of volume {} already has a replacement", old_replica_id, volume.layout().name()));
@@ -50,7 +50,7 @@ absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
     return absl::FailedPreconditionError(
         fmt::format("volume {} needs a second replica first", volume.layout().name()));
   }
-  if (volume.layout().replicas_size() >= kFullLayoutReplicaCount) {
+  if (volume.layout().replicas_size() >= GetFullLayoutSize(volume.layout())) {
     return absl::FailedPreconditionError(
         fmt::format("volume {} already has {} replicas; wait until its move ends", volume.layout().name(),
                     volume.layout().replicas_size()));

@@ -13,7 +13,7 @@ void RaiseLayoutRevision(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
 absl::Status GrowVolume(pb::VolumeRecord& volume, uint64_t size_bytes, uint64_t unix_milliseconds);
 
 // Adds `replacement`, which must already exist on its server, and marks `old_replica_id` as retiring.
-// `old_replica_id` is 0 for a volume that lacks a second replica. FailedPrecondition if that replica is gone
+// `old_replica_id` is 0 for a volume that lacks a replica. FailedPrecondition if that replica is gone
 // or already retiring, if the second replica has to come first, or if the layout is full.
 absl::Status AddReplacement(pb::VolumeRecord& volume, ReplicaId old_replica_id,
                             const pb::ReplicaLocation& replacement, uint64_t unix_milliseconds,

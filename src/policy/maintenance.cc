@@ -79,7 +79,13 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
     const auto is_idle_source = [&](const ReplicaAssessment& replica) {
       return replica.IsSource() && !busy_servers.contains(replica.location->server());
     };
-    if (health.is_settled && std::ranges::all_of(health.replicas, is_idle_source) &&
+    // A third replica may be unavailable for long, and the other two must not decay meanwhile.
+    const bool lacks_only_third = health.state == pb::admin::Volume::DEGRADED &&
+                                  health.available_copy_count == 2 && GetReplicaCount(volume->layout()) > 2;
+    const auto permits_scrub = [&](const ReplicaAssessment& replica) {
+      return is_idle_source(replica) || (lacks_only_third && !replica.IsInSync() && !replica.IsReachable());
+    };
+    if ((health.is_settled || lacks_only_third) && std::ranges::all_of(health.replicas, permits_scrub) &&
         (volume->owner_host().empty() || fleet.topology.IsHostUp(volume->owner_host()))) {
       reserve_servers(volume);
       planned_volumes.push_back(volume);

@@ -14,6 +14,8 @@ const char* DescribeMoveCause(pb::MoveCause cause) {
       return "the disk is overloaded";
     case pb::MOVE_CAUSE_FLAPPING_DISK:
       return "the disk keeps becoming unavailable";
+    case pb::MOVE_CAUSE_FAILURE_DOMAIN:
+      return "the replica shares a failure domain with another one or with its host";
     default:
       return "rebalance";
   }
@@ -23,7 +25,7 @@ const char* DescribeMoveCause(pb::MoveCause cause) {
 
 MovePlan::MovePlan(const FleetSnapshot& fleet, double overcommit_ratio, std::mt19937_64& random,
                    const std::vector<RepairStep>& pending_steps)
-    : topology_(fleet.topology), placer_(topology_, overcommit_ratio, random) {
+    : topology_(fleet.topology), placer_(topology_, overcommit_ratio, random), conflict_finder_(topology_) {
   for (const auto& [name, server] : topology_.servers) {
     for (const pb::DiskReport& report : server->report().disks()) {
       if (report.capacity_bytes() == 0 || !disk_indexes_.emplace(report.disk_id(), disks_.size()).second)
@@ -56,7 +58,9 @@ void MovePlan::IndexVolume(const SharedVolume& volume) {
     disk->is_repairing |= non_source_count > 0 && !is_stalled;
     const bool is_flapping = ContainsId(disk->server->flapping_disk_ids(), disk->report->disk_id());
     if (is_movable && (health.is_settled || (is_flapping && non_source_count == !replica.IsSource())))
-      disk->replicas.push_back({volume, replica.location});
+      disk->replicas.push_back({volume, replica.location,
+                                conflict_finder_.SharesPeerDomain(*volume, *replica.location),
+                                conflict_finder_.SharesOwnerDomain(*volume, *replica.location)});
     // The move of a stalled volume may never end, so it neither frees space nor delays other moves.
     if (!replica.location->retiring() || is_stalled) continue;
     disk->space = disk->space - DiskSpace{static_cast<double>(volume->layout().size_bytes()),
@@ -101,8 +105,20 @@ int MovePlan::CountMoves(pb::MoveCause cause, const std::string& server) const {
   return entry == move_counts_.end() ? 0 : entry->second;
 }
 
+PlacementRequest MovePlan::MakeRequest(const Replica& replica, pb::MoveCause cause) const {
+  PlacementRequest request = MakeReplacementRequest(*replica.volume, replica.location->replica_id());
+  const pb::ServerRecord& source = *topology_.FindServer(replica.location->server());
+  // Separating two replicas outranks avoiding the owner, if the cluster has too few domains for both.
+  const bool may_use_guest_domain = cause == pb::MOVE_CAUSE_FAILURE_DOMAIN
+                                        ? !conflict_finder_.CanAvoidOwnerDomain(*replica.volume)
+                                        : placer_.IsInGuestDomain(source, request);
+  if (may_use_guest_domain) request.guest_host.clear();
+  return request;
+}
+
 bool MovePlan::CanPlace(const PlacementRequest& request, const Disk& target) const {
   return target.is_usable && placer_.FindServerConflict(*target.server, request) == nullptr &&
+         !placer_.IsInGuestDomain(*target.server, request) &&
          placer_.HasCapacity(*target.server, *target.report, request);
 }
 

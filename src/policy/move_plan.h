@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "policy/failure_domains.h"
 #include "policy/repair_planner.h"
 
 namespace sidewinder {
@@ -13,6 +14,8 @@ class MovePlan {
   struct Replica {
     SharedVolume volume;
     const pb::ReplicaLocation* location = nullptr;
+    bool shares_peer_domain = false;
+    bool shares_owner_domain = false;
   };
   struct Disk {
     const std::string& GetServerName() const { return server->registration().name(); }
@@ -48,7 +51,10 @@ class MovePlan {
   // The moves for `cause` in the cluster, and those from or to `server`.
   int CountMoves(pb::MoveCause cause, const std::string& server = "") const;
 
-  // Whether `target` meets the constraints of placement.
+  // The constraints on moving `replica`. Only a move for that cause must take it out of its owner's domain.
+  PlacementRequest MakeRequest(const Replica& replica, pb::MoveCause cause) const;
+  // Whether `target` meets the constraints of placement. It must be outside the domain of
+  // `request.guest_host`.
   bool CanPlace(const PlacementRequest& request, const Disk& target) const;
   void AddMove(const Replica& replica, const Disk& target, pb::MoveCause cause);
 
@@ -61,6 +67,7 @@ class MovePlan {
 
   const Topology& topology_;
   Placer placer_;
+  const DomainConflictFinder conflict_finder_;
   std::vector<Disk> disks_;
   absl::flat_hash_map<DiskId, size_t> disk_indexes_;
   absl::flat_hash_set<VolumeId> moving_volume_ids_;  // Of the steps.

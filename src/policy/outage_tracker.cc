@@ -1,5 +1,7 @@
 #include "policy/outage_tracker.h"
 
+#include "policy/server_record.h"
+
 #include <utility>
 
 namespace sidewinder {
@@ -14,12 +16,17 @@ bool IsServerWorking(const Topology& topology, const pb::ServerRecord& server) {
 
 bool AreRebuildsSuspended(const Topology& topology, const ControlPolicy& policy) {
   size_t unavailable_count = topology.ListUnregisteredServers().size();
+  absl::flat_hash_map<std::string_view, size_t> counts_by_domain;
+  size_t max_domain_count = 1;
   for (const auto& [name, server] : topology.servers) {
-    unavailable_count += !server->lost() && !server->has_maintenance() &&
-                         topology.GetServerProvisioning(name).replica_count > 0 &&
-                         !IsServerWorking(topology, *server);
+    if (server->lost() || server->has_maintenance() ||
+        topology.GetServerProvisioning(name).replica_count == 0 || IsServerWorking(topology, *server))
+      continue;
+    ++unavailable_count;
+    max_domain_count = std::max(max_domain_count, ++counts_by_domain[GetFailureDomain(*server)]);
   }
-  return unavailable_count > std::max(1.0, policy.max_unavailable_server_fraction * topology.servers.size());
+  return unavailable_count - (max_domain_count - 1) >
+         std::max(1.0, policy.max_unavailable_server_fraction * topology.servers.size());
 }
 
 void OutageTracker::ObserveTopology(const Topology& topology, const ControlPolicy& policy,

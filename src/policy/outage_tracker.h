@@ -8,7 +8,7 @@ namespace sidewinder {
 
 // True while so many servers are down or without a working disk that a shared cause, such as a switch or a
 // power feed, is likely. Rebuilding their replicas would load and fill the remaining servers for nothing.
-// Servers in maintenance do not count.
+// Servers in maintenance do not count, and those of the worst failure domain count as one.
 bool AreRebuildsSuspended(const Topology& topology, const ControlPolicy& policy);
 
 // Decides which disks have been unavailable for long enough to rebuild their replicas. It counts only time

@@ -6,6 +6,8 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
+#include "policy/owner_suspension.h"
+#include "policy/replica_count.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
 
@@ -43,7 +45,8 @@ uint64_t GenerateId(std::mt19937_64& random) { return std::max<uint64_t>(random(
 
 PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaId old_replica_id) {
   PlacementRequest request{.size_bytes = volume.layout().size_bytes(),
-                           .source = GetCopySource(volume, old_replica_id)};
+                           .source = GetCopySource(volume, old_replica_id),
+                           .guest_host = GetGuestHost(volume)};
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
     if (replica.retiring() && IsInSync(volume.membership(), replica.replica_id()))
       request.excluded_disk_ids.push_back(replica.disk_id());
@@ -64,21 +67,27 @@ Placer::Placer(const Topology& topology, double overcommit_ratio, std::mt19937_6
 
 absl::StatusOr<pb::ReplicaLocation> Placer::PlaceReplica(const PlacementRequest& request) {
   if (!request.required_server.empty()) return PlaceOnRequiredServer(request);
-  for (const bool allows_suspects : {false, true}) {
+  // A suspect server may never complete the copy, while the guest's domain at most delays a takeover.
+  enum Tolerance { kNone, kGuestDomain, kSuspects };
+  for (const Tolerance tolerance : {kNone, kGuestDomain, kSuspects}) {
+    if (tolerance == kGuestDomain && request.guest_host.empty()) continue;
     const auto get_cost = [&](const pb::ServerRecord& server) -> std::optional<double> {
+      if (tolerance < kGuestDomain && IsInGuestDomain(server, request)) return std::nullopt;
       const pb::DiskReport* disk =
           FindServerConflict(server, request) ? nullptr : ChooseDisk(server, request);
       if (disk == nullptr) return std::nullopt;
       const bool is_avoided = std::ranges::count(request.avoided_servers, server.registration().name()) > 0;
-      if (!allows_suspects && (is_avoided || IsDiskSuspect(server, *disk))) return std::nullopt;
+      if (tolerance < kSuspects && (is_avoided || IsDiskSuspect(server, *disk))) return std::nullopt;
       return GetServerUtilization(server);
     };
     if (const pb::ServerRecord* chosen = ChooseCheapestOfSample(topology_.servers, random_, get_cost))
       return MakeLocation(*chosen, *ChooseDisk(*chosen, request));
   }
+  constexpr std::array kDomainPhrases = {"", " in a second failure domain", " in a third failure domain"};
   return absl::ResourceExhaustedError(fmt::format(
       "no available server{} has {}; start or add servers, delete volumes, or raise overcommit_ratio",
-      request.peer_servers.empty() ? "" : " in a second failure domain", DescribeDiskRequirement(request)));
+      kDomainPhrases[std::min(request.peer_servers.size(), kDomainPhrases.size() - 1)],
+      DescribeDiskRequirement(request)));
 }
 
 absl::StatusOr<pb::ReplicaLocation> Placer::PlaceOnRequiredServer(const PlacementRequest& request) {
@@ -92,10 +101,13 @@ absl::StatusOr<pb::ReplicaLocation> Placer::PlaceOnRequiredServer(const Placemen
       fmt::format("server {} lacks {}", request.required_server, DescribeDiskRequirement(request)));
 }
 
-std::optional<std::string> Placer::ChooseRepairHost(const std::set<std::string>& excluded_hosts) {
+std::optional<std::string> Placer::ChooseRepairHost(const pb::VolumeLayout& layout,
+                                                    const std::set<std::string>& excluded_hosts) {
   const pb::HostRegistration* chosen =
       ChooseCheapestOfSample(topology_.hosts, random_, [&](const auto& host) -> std::optional<double> {
-        if (!topology_.IsHostUp(host.name()) || excluded_hosts.contains(host.name())) return std::nullopt;
+        if (!topology_.IsHostUp(host.name()) || excluded_hosts.contains(host.name()) ||
+            !CanServeLayout(host, layout))
+          return std::nullopt;
         return topology_.GetHostVolumeCount(host.name());
       });
   return chosen == nullptr ? std::nullopt : std::optional(chosen->name());
@@ -117,10 +129,16 @@ const char* Placer::FindPeerConflict(const std::string& name, const PlacementReq
     if (peer_name == name) return "already holds a replica of the volume";
     const pb::ServerRecord* peer = topology_.FindServer(peer_name);
     if (peer != nullptr && server != nullptr && GetFailureDomain(*peer) == GetFailureDomain(*server)) {
-      return "is in the same failure domain as the other replica";
+      return "is in the same failure domain as another replica";
     }
   }
   return nullptr;
+}
+
+bool Placer::IsInGuestDomain(const pb::ServerRecord& server, const PlacementRequest& request) const {
+  const pb::HostRegistration* host =
+      request.guest_host.empty() ? nullptr : topology_.FindHost(request.guest_host);
+  return host != nullptr && host->failure_domain() == GetFailureDomain(server);
 }
 
 bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,

@@ -20,6 +20,8 @@ struct PlacementRequest {
   std::vector<DiskId> excluded_disk_ids;
   pb::ReplicaLocation source;                // Of the replica's data. Empty for a new volume.
   std::vector<std::string> avoided_servers;  // Used only if no other server fits.
+  // Its failure domain is used only if no other one fits. Empty for a volume without guests.
+  std::string guest_host;
   double max_allocated_fraction = kMaxPlacementAllocatedFraction;
   bool ignores_overcommit_limit = false;
 };
@@ -62,13 +64,15 @@ class Placer {
   // The same for each replica of the layout. A retiring one gets every write too.
   absl::Status CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const;
 
-  // Returns nothing if no host outside `excluded_hosts` is up.
-  std::optional<std::string> ChooseRepairHost(const std::set<std::string>& excluded_hosts = {});
+  // Returns nothing if no host outside `excluded_hosts` is up and can serve `layout`.
+  std::optional<std::string> ChooseRepairHost(const pb::VolumeLayout& layout,
+                                              const std::set<std::string>& excluded_hosts = {});
 
   // Returns the constraint of `request` that `server` violates, or null.
   const char* FindServerConflict(const pb::ServerRecord& server, const PlacementRequest& request) const;
   // The same for `request.peer_servers` alone.
   const char* FindPeerConflict(const std::string& name, const PlacementRequest& request) const;
+  bool IsInGuestDomain(const pb::ServerRecord& server, const PlacementRequest& request) const;
   bool HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& disk,
                    const PlacementRequest& request) const;
   pb::ReplicaLocation MakeLocation(const pb::ServerRecord& server, const pb::DiskReport& disk);

@@ -45,7 +45,7 @@ class Rebalancer {
   // give automatic moves a reason to undo it.
   bool AddMove(const MovePlan::Replica& replica, const MovePlan::Disk& source) {
     if (plan_.IsMoving(replica)) return false;
-    const PlacementRequest request = MakeReplacementRequest(*replica.volume, replica.location->replica_id());
+    const PlacementRequest request = plan_.MakeRequest(replica, pb::MOVE_CAUSE_REBALANCE);
     const DiskSpace space = plan_.GetReplicaSpace(replica);
     const double weight = (1 + kMinRebalanceGain) * space.GetWeight(overcommit_ratio_);
     const auto target = std::ranges::find_if(disks_, [&](const MovePlan::Disk* disk) {

@@ -34,7 +34,8 @@ bool IsReplicaSuperseded(const pb::VolumeRecord& volume, const VolumeHealth& hea
   const int server_count = health.CountServers([&](const ReplicaAssessment& replica) {
     return !replica.location->retiring() && IsReplicaReliable(replica, topology);
   });
-  return server_count >= (ContainsId(volume.incomplete_replica_ids(), replica_id) ? 1 : 2);
+  return server_count >=
+         (ContainsId(volume.incomplete_replica_ids(), replica_id) ? 1 : GetReplicaCount(volume.layout()));
 }
 
 bool IsReplicaExpendable(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,

@@ -15,9 +15,9 @@ bool IsReplicaReliable(const ReplicaAssessment& replica, const Topology& topolog
 // True if a scrub or a copy has found a difference that no operator has resolved.
 bool HasMismatch(const pb::VolumeRecord& volume);
 
-// True if reliable replicas that are not retiring have taken the role of `replica_id`: two on different
-// servers, or one for a replacement that never held a complete copy. A rejoin goes through etcd first, so it
-// cannot race this.
+// True if reliable replicas that are not retiring have taken the role of `replica_id`: the volume's count
+// of them on different servers, or one for a replacement that never held a complete copy. A rejoin goes
+// through etcd first, so it cannot race this.
 bool IsReplicaSuperseded(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                          ReplicaId replica_id);
 

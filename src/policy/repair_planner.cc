@@ -8,6 +8,7 @@
 #include "policy/move_history.h"
 #include "policy/ownership.h"
 #include "policy/redundancy.h"
+#include "policy/replica_count.h"
 #include "policy/server_record.h"
 #include "protocol/messages.h"
 
@@ -19,6 +20,34 @@ using Kind = RepairStep::Kind;
 constexpr Duration kRepairHostTimeout = 10s;
 // The connections of more would delay the host's guests whenever they all open at once.
 constexpr int kMaxActiveRepairsPerHost = 64;
+
+enum Urgency { kLacksSecondCopy, kLacksThirdCopy, kHasAllCopies, kUrgencyCount };
+
+struct AssessedVolume {
+  SharedVolume volume;
+  VolumeHealth health;
+  Urgency urgency;
+};
+
+// Returns the verified volumes, most urgent first, so that these get the free space and the first jobs.
+std::vector<AssessedVolume> AssessByUrgency(const FleetSnapshot& fleet) {
+  std::vector<AssessedVolume> volumes;
+  volumes.reserve(fleet.volumes.size());
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (!fleet.topology.IsVerified(*volume)) continue;
+    VolumeHealth health = AssessVolume(*volume, fleet.topology);
+    Urgency urgency = health.available_copy_count < 2 ? kLacksSecondCopy : kLacksThirdCopy;
+    if (health.available_copy_count >= GetReplicaCount(volume->layout())) urgency = kHasAllCopies;
+    volumes.push_back({volume, std::move(health), urgency});
+  }
+  if (!std::ranges::is_sorted(volumes, {}, &AssessedVolume::urgency))
+    std::ranges::stable_sort(volumes, {}, &AssessedVolume::urgency);
+  return volumes;
+}
+
+bool IsLayoutFull(const pb::VolumeRecord& volume) {
+  return volume.layout().replicas_size() >= GetFullLayoutSize(volume.layout());
+}
 
 // Returns a retiring replica that can leave the layout, or 0.
 ReplicaId FindRetiredReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
@@ -90,13 +119,17 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
     if (replica.location->retiring() && !volume.layout().has_mismatch()) continue;
     if (!replica.IsInSync() && replica.IsReachable()) return true;
     // Only a mirror can eject it, which a full layout needs before it can be replaced.
-    if (!replica.IsReachable() && health.replicas.size() >= kFullLayoutReplicaCount &&
+    if (!replica.IsReachable() && IsLayoutFull(volume) &&
         IsInSync(volume.membership(), replica.location->replica_id())) {
       return true;
     }
     kept_source_count += replica.IsSource();
   }
-  return HasRetiringReplica(volume) && kept_source_count >= 2 && !volume.layout().has_mismatch();
+  // A mirror also drops a retiring replica to make room for one that the volume lacks.
+  const bool needs_room = IsLayoutFull(volume) && LacksReplica(volume) &&
+                          std::ranges::all_of(health.replicas, &ReplicaAssessment::IsSource);
+  return HasRetiringReplica(volume) && !volume.layout().has_mismatch() &&
+         (kept_source_count >= GetReplicaCount(volume.layout()) || needs_room);
 }
 
 bool CanAttach(const pb::VolumeRecord& volume, const VolumeHealth& health) {
@@ -122,38 +155,29 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
   previous_histories_ = std::exchange(histories_, {});
   Topology topology = fleet.topology;  // Also counts the load of the steps planned so far.
   std::vector<RepairStep> steps;
-  // Volumes with one copy have their own limit, so that they wait for no move.
-  std::vector<RepairStep> urgent_attachments;
-  std::vector<RepairStep> other_attachments;
-  absl::flat_hash_map<std::string, int> urgent_counts;
-  absl::flat_hash_map<std::string, int> repair_counts;
-  for (const SharedVolume& volume : fleet.volumes) {
-    if (!topology.IsVerified(*volume)) continue;
-    const VolumeHealth health = AssessVolume(*volume, topology);
+  // Each urgency has its own limit on a host, so that a repair waits for no less urgent one.
+  std::array<std::vector<RepairStep>, kUrgencyCount> attachments;
+  std::array<absl::flat_hash_map<std::string, int>, kUrgencyCount> repair_counts;
+  for (const auto& [volume, health, urgency] : AssessByUrgency(fleet)) {
     std::optional<RepairStep> step = PlanOwnerResumption(*volume, topology);
     if (!step) step = PlanLocationUpdate(*volume, topology);
     if (!step) step = PlanLayoutCleanup(*volume, health, topology);
     if (!step) step = PlanRebuildCancellation(*volume, health, topology);
     if (!step) step = PlanReplacement(*volume, health, topology);
     if (!step) step = PlanAttachment(*volume, health, topology, current_time, unix_milliseconds);
-    const bool is_urgent = health.available_copy_count < 2;
     if (volume->is_repair() && !IsRepairBlocked(*volume, health, current_time)) {
-      ++repair_counts[volume->owner_host()];
-      urgent_counts[volume->owner_host()] += is_urgent;
+      for (int index = urgency; index < kUrgencyCount; ++index) ++repair_counts[index][volume->owner_host()];
     }
     if (!step) continue;
     step->volume = volume;
-    if (step->kind == Kind::kAttach) {
-      (is_urgent ? urgent_attachments : other_attachments).push_back(*std::move(step));
-    } else {
-      steps.push_back(*std::move(step));
+    (step->kind == Kind::kAttach ? attachments[urgency] : steps).push_back(*std::move(step));
+  }
+  for (int urgency = 0; urgency < kUrgencyCount; ++urgency) {
+    for (const RepairStep& step : steps) {
+      if (step.kind == Kind::kAttach) ++repair_counts[urgency][step.host];
     }
+    AssignRepairHosts(std::move(attachments[urgency]), std::move(repair_counts[urgency]), topology, steps);
   }
-  AssignRepairHosts(std::move(urgent_attachments), std::move(urgent_counts), topology, steps);
-  for (const RepairStep& step : steps) {
-    if (step.kind == Kind::kAttach) ++repair_counts[step.host];
-  }
-  AssignRepairHosts(std::move(other_attachments), std::move(repair_counts), topology, steps);
   return steps;
 }
 
@@ -184,10 +208,11 @@ void RepairPlanner::AssignRepairHosts(std::vector<RepairStep> attachments,
   for (RepairStep& attachment : attachments) {
     if (full_hosts.size() == topology.host_presence_counts.size()) return;
     std::set<std::string>& failed_hosts = get_history(attachment).failed_hosts;
-    if (!failed_hosts.empty() && !placer.ChooseRepairHost(failed_hosts)) failed_hosts.clear();
+    const pb::VolumeLayout& layout = attachment.volume->layout();
+    if (!failed_hosts.empty() && !placer.ChooseRepairHost(layout, failed_hosts)) failed_hosts.clear();
     std::set<std::string> excluded_hosts = failed_hosts;
     excluded_hosts.insert(full_hosts.begin(), full_hosts.end());
-    const std::optional<std::string> host = placer.ChooseRepairHost(excluded_hosts);
+    const std::optional<std::string> host = placer.ChooseRepairHost(layout, excluded_hosts);
     if (!host) continue;
     ++topology.host_volume_counts[*host];
     if (++repair_counts[*host] == kMaxActiveRepairsPerHost) full_hosts.insert(*host);
@@ -240,13 +265,17 @@ const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replic
 // be the fastest way to another copy, so a drain waits for it, and a rebuild does if it is reachable.
 std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord& volume,
                                                           const VolumeHealth& health, bool is_rebuild) const {
-  const bool is_move_complete =
-      !volume.layout().has_mismatch() && health.CountServers([](const ReplicaAssessment& replica) {
-        return replica.IsInSync() && !replica.location->retiring();
-      }) >= 2;
+  const int kept_copy_count = health.CountServers(
+      [](const ReplicaAssessment& replica) { return replica.IsInSync() && !replica.location->retiring(); });
+  const bool needs_room =
+      LacksReplica(volume) &&
+      std::ranges::count_if(health.replicas, &ReplicaAssessment::IsInSync) + 1 == std::ssize(health.replicas);
+  // A mirror resyncs no retiring replica in either case; see ReplicaSet::GetSurplusMask.
+  const bool is_surplus =
+      !volume.layout().has_mismatch() && (kept_copy_count >= GetReplicaCount(volume.layout()) || needs_room);
   const auto should_stay = [&](const ReplicaAssessment& replica) {
     if (IsInSync(volume.membership(), replica.location->replica_id())) return true;
-    if (replica.location->retiring() && (is_move_complete || replica.report->is_resync_stuck())) return false;
+    if (replica.location->retiring() && (is_surplus || replica.report->is_resync_stuck())) return false;
     return FindRebuildReason(replica) == nullptr && (replica.IsReachable() || !is_rebuild);
   };
   const auto get_usefulness = [&](const ReplicaAssessment& replica) {
@@ -300,14 +329,17 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     if (!location.ok())
       return PlanMoveCancellation(volume, health, placer, old_replica_id,
                                   "its target is unusable, and no other disk can take the replica");
-    if (health.replicas.size() >= kFullLayoutReplicaCount)
-      return PlanStaleRemoval(volume, health, needs_rebuild);
+    if (IsLayoutFull(volume)) return PlanStaleRemoval(volume, health, needs_rebuild);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);
     topology.CountIncomingCopy(*location, request.source, 1);
     return RepairStep{
         .kind = Kind::kReplace, .replica = *location, .old_replica_id = old_replica_id, .reason = reason};
   };
   if (ListKeptReplicas(volume).size() < 2) return plan_step(0, "the volume has one replica");
+  // Without a third failure domain, the two replicas must still be replaceable within theirs.
+  if (LacksReplica(volume)) {
+    if (std::optional<RepairStep> step = plan_step(0, "the volume lacks its third replica")) return step;
+  }
   for (const ReplicaAssessment& replica : health.replicas) {
     if (replica.location->retiring()) continue;
     const char* reason = FindReplacementReason(replica, topology);
@@ -393,8 +425,10 @@ absl::Status ApplyRepairStep(pb::VolumeRecord& volume, const RepairStep& step, u
       RaiseLayoutRevision(volume, unix_milliseconds);
       break;
     case Kind::kReplace:
-      SW_RETURN_IF_ERROR(
-          AddReplacement(volume, step.old_replica_id, step.replica, unix_milliseconds, step.is_for_outage));
+      SW_RETURN_IF_ERROR(step.replica_count != 0
+                             ? RaiseReplicaCount(volume, step.replica_count, step.replica, unix_milliseconds)
+                             : AddReplacement(volume, step.old_replica_id, step.replica, unix_milliseconds,
+                                              step.is_for_outage));
       break;
     case Kind::kCancelMove:
       CancelMove(volume, step.replica.replica_id(), step.old_replica_id, unix_milliseconds);

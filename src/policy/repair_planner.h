@@ -29,6 +29,7 @@ struct RepairStep {
   bool is_for_outage = false;    // For kReplace: the old replica is only unreachable, and may return.
   std::string host;
   pb::MoveCause cause = pb::MOVE_CAUSE_OTHER;  // For kReplace.
+  int replica_count = 0;  // For kReplace: if not 0, the count that the volume gets with this replica.
 };
 
 // Plans rebuilds, drains and the repair of detached volumes. Deterministic.
@@ -36,7 +37,8 @@ class RepairPlanner {
  public:
   RepairPlanner(const ControlPolicy& policy, uint64_t seed) : policy_(policy), random_(seed) {}
 
-  // Returns at most one step per volume. Call it about once a second, since it also times the outages.
+  // Returns at most one step per volume, those with the fewest copies first. Call it about once a second,
+  // since it also times the outages.
   std::vector<RepairStep> PlanRepairs(const FleetSnapshot& fleet, MonotonicTime current_time,
                                       uint64_t unix_milliseconds);
 

@@ -32,6 +32,7 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
   label.set_layout_revision(layout.revision());
   label.set_iops_limit(layout.iops_limit());
   label.set_bytes_per_second_limit(layout.bytes_per_second_limit());
+  label.set_retiring_mask(layout.replica_count() << kReplicaCountShift);
   label.set_damage_mask((volume.unreadable().total_bytes() > 0 ? kUnreadableBit : 0) |
                         (volume.last_scrub().mismatch_bytes() > 0 ? kMismatchBit : 0));
   for (const pb::ReplicaLocation& replica : layout.replicas()) {
@@ -52,6 +53,12 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
                         (index < label.replica_ids_size() ? 1U << index : kRemovedLostReplicaBit));
   }
   return label;
+}
+
+int GetLabelReplicaCount(const pb::ReplicaLabel& label) {
+  pb::VolumeLayout layout;
+  layout.set_replica_count(label.retiring_mask() >> kReplicaCountShift);
+  return GetReplicaCount(layout);
 }
 
 pb::EtcdPosition GetLabelPosition(const pb::ReplicaLabel& label) {

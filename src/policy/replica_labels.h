@@ -8,6 +8,8 @@ namespace sidewinder {
 
 // The bit of ReplicaLabel.lost_mask for lost replicas outside the layout.
 inline constexpr uint32_t kRemovedLostReplicaBit = 1U << kMaxReplicaCount;
+// The position of VolumeLayout.replica_count in ReplicaLabel.retiring_mask.
+inline constexpr int kReplicaCountShift = kMaxReplicaCount;
 // The bits of ReplicaLabel.damage_mask.
 inline constexpr uint32_t kUnreadableBit = 1;
 inline constexpr uint32_t kMismatchBit = 2;
@@ -15,6 +17,7 @@ inline constexpr uint32_t kMismatchBit = 2;
 // `volume` is the record that etcd has at `position`. Both are empty during the creation.
 pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::VolumeRecord& volume,
                                   const pb::EtcdPosition& position = {});
+int GetLabelReplicaCount(const pb::ReplicaLabel& label);
 pb::EtcdPosition GetLabelPosition(const pb::ReplicaLabel& label);
 
 // The label of `layout`, to be written to `replicas`.

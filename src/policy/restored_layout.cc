@@ -9,8 +9,8 @@
 namespace sidewinder {
 namespace {
 
-// Leaves two replicas that are not retiring, on different servers. Prefers those that the latest label names,
-// then members of the highest record, then newer ones.
+// Leaves the volume's count of replicas that are not retiring, on different servers. Prefers those that the
+// latest label names, then members of the highest record, then newer ones.
 void RetireSurplusReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
                            const std::set<ReplicaId>& current_ids) {
   std::vector<pb::ReplicaLocation*> candidates;
@@ -23,7 +23,8 @@ void RetireSurplusReplicas(pb::VolumeRecord& volume, const FoundVolume& found,
   });
   std::set<std::string> kept_servers;
   for (pb::ReplicaLocation* replica : candidates)
-    replica->set_retiring(kept_servers.size() >= 2 || !kept_servers.insert(replica->server()).second);
+    replica->set_retiring(std::ssize(kept_servers) >= GetReplicaCount(volume.layout()) ||
+                          !kept_servers.insert(replica->server()).second);
 }
 
 // For labels that lag the layout: a replica that no server has was deleted at the end of a move if it has a
@@ -37,7 +38,7 @@ bool HasSuccessor(const pb::VolumeRecord& volume, const FoundVolume& found, Repl
   };
   const auto is_new = [&](ReplicaId member_id) { return FindReplica(volume, member_id) == nullptr; };
   const IdList& member_ids = found.highest_record.in_sync_replica_ids();
-  return member_ids.size() >= 2 || std::ranges::any_of(member_ids, is_new) ||
+  return member_ids.size() >= GetReplicaCount(volume.layout()) || std::ranges::any_of(member_ids, is_new) ||
          std::ranges::any_of(found.replicas, is_successor);
 }
 
@@ -107,10 +108,20 @@ bool HasLeftLayout(const FoundVolume& found, ReplicaId replica_id) {
 
 void AddFoundReplicas(pb::VolumeRecord& volume, const FoundVolume& found, bool is_label_later) {
   auto& replicas = *volume.mutable_layout()->mutable_replicas();
+  // The snapshot's replicas may all have been replaced, and still exist. AdoptKeptReplicas keeps their data.
+  const auto make_room = [&] {
+    if (replicas.size() < kMaxReplicaCount) return true;
+    const auto replaced = std::ranges::find_if(replicas, [&](const pb::ReplicaLocation& replica) {
+      return found.replicas.contains(replica.replica_id()) && HasLeftLayout(found, replica.replica_id());
+    });
+    if (!is_label_later || replaced == replicas.end()) return false;
+    CountRareBranch("control.restore_makes_room");
+    replicas.erase(replaced);
+    return true;
+  };
   const auto add_replicas_if = [&](const auto& is_needed) {
     for (const auto& [replica_id, replica] : found.replicas) {
-      if (FindReplica(volume, replica_id) != nullptr || replicas.size() >= kMaxReplicaCount ||
-          !is_needed(replica_id, replica))
+      if (FindReplica(volume, replica_id) != nullptr || !is_needed(replica_id, replica) || !make_room())
         continue;
       CountRareBranch("control.restore_adopts_replica");
       *replicas.Add() = replica.location;
@@ -219,6 +230,7 @@ void AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found, bool is_lis
   }
   layout.set_revision(std::max(layout.revision(), label.layout_revision()));
   if (has_later_flags) {
+    SetReplicaCount(layout, GetLabelReplicaCount(label));
     layout.set_iops_limit(label.iops_limit());
     layout.set_bytes_per_second_limit(label.bytes_per_second_limit());
     AdoptLostReplicas(volume, found);

@@ -77,7 +77,7 @@ bool IsInSyncSetKnown(const pb::VolumeRecord& volume, const Topology& topology,
                                 : topology.IsHostUp(volume.owner_host());
 }
 
-Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) {
+Volume::State DeriveState(const VolumeHealth& health, const Attachment* status, int replica_count) {
   const auto& replicas = health.replicas;
   const auto in_sync_count = std::ranges::count_if(replicas, &ReplicaAssessment::IsInSync);
   const bool owner_waits =
@@ -90,7 +90,8 @@ Volume::State DeriveState(const VolumeHealth& health, const Attachment* status) 
     return replica.IsInSync() || replica.location->retiring();
   };
   const bool owner_agrees = status == nullptr || status->state() == Attachment::HEALTHY;
-  return owner_agrees && health.available_copy_count >= 2 && std::ranges::all_of(replicas, is_settled)
+  return owner_agrees && health.available_copy_count >= replica_count &&
+                 std::ranges::all_of(replicas, is_settled)
              ? Volume::HEALTHY
              : Volume::DEGRADED;
 }
@@ -202,7 +203,8 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
   health.has_damage =
       volume.unreadable().total_bytes() > 0 || volume.last_scrub().mismatch_bytes() > 0 ||
       (status != nullptr && (status->unreadable().total_bytes() > 0 || status->has_disputed()));
-  if (topology.IsVerified(volume) || live_status != nullptr) health.state = DeriveState(health, status);
+  if (topology.IsVerified(volume) || live_status != nullptr)
+    health.state = DeriveState(health, status, GetReplicaCount(volume.layout()));
   if (IsGuestHostDown(volume, topology, live_status)) health.state = Volume::STALLED;
   health.is_settled = health.state == Volume::HEALTHY;
   if (health.is_settled && health.has_damage) health.state = Volume::DEGRADED;
@@ -259,6 +261,7 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   description.set_disk_serial(GetDiskSerial(volume.layout()));
   description.set_volume_id(volume.layout().volume_id());
   description.set_size_bytes(volume.layout().size_bytes());
+  description.set_replica_count(GetReplicaCount(volume.layout()));
   description.set_iops_limit(volume.layout().iops_limit());
   description.set_bytes_per_second_limit(volume.layout().bytes_per_second_limit());
   description.set_generation(volume.generation());

@@ -91,6 +91,11 @@ std::vector<const pb::ReplicaLocation*> ListStoredReplicas(const pb::VolumeRecor
   return replicas;
 }
 
+bool LacksReplica(const pb::VolumeRecord& volume) {
+  return std::ranges::count(volume.layout().replicas(), false, &pb::ReplicaLocation::retiring) <
+         GetReplicaCount(volume.layout());
+}
+
 bool HasRetiringReplica(const pb::VolumeRecord& volume) {
   return std::ranges::any_of(volume.layout().replicas(), &pb::ReplicaLocation::retiring);
 }

@@ -48,6 +48,9 @@ const pb::ReplicaLocation& GetCopySource(const pb::VolumeRecord& volume, Replica
 std::vector<const pb::ReplicaLocation*> ListKeptReplicas(const pb::VolumeRecord& volume);
 // The replicas of the layout, and those that have left it and whose data is kept.
 std::vector<const pb::ReplicaLocation*> ListStoredReplicas(const pb::VolumeRecord& volume);
+// True if fewer replicas are kept than the volume should have, whatever their condition.
+bool LacksReplica(const pb::VolumeRecord& volume);
+
 bool HasRetiringReplica(const pb::VolumeRecord& volume);
 bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
 bool HasStoredReplicaOn(const pb::VolumeRecord& volume, const std::string& server);

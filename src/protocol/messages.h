@@ -55,6 +55,16 @@ auto GetGrantVersion(const auto& grant) { return std::pair(grant.generation(), g
 inline bool CoversLayout(const pb::AccessGrant& grant, const pb::VolumeLayout& layout) {
   return grant.size_bytes() >= layout.size_bytes();
 }
+// How many replicas that are not retiring the volume should have: 2 or 3.
+inline int GetReplicaCount(const pb::VolumeLayout& layout) {
+  return std::clamp<uint32_t>(layout.replica_count(), kDefaultReplicaCount, kMaxReplicaCount - 1);
+}
+// Leaves the field unset for the default, so that such layouts and labels equal those of earlier releases.
+inline void SetReplicaCount(pb::VolumeLayout& layout, int replica_count) {
+  layout.set_replica_count(replica_count == kDefaultReplicaCount ? 0 : replica_count);
+}
+// The replicas and one replacement, so a volume has one move at a time.
+inline int GetFullLayoutSize(const pb::VolumeLayout& layout) { return GetReplicaCount(layout) + 1; }
 // Returns `update` with the larger size. A restore of etcd can lose a resize that a guest has seen.
 pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout update);
 

@@ -74,10 +74,7 @@ absl::StatusOr<ServerConfig> ReadServerConfig(const std::filesystem::path& path)
   ServerConfig config;
   config.node = ReadNodeConfig(reader, Role::kServer);
   config.data = ReadListenConfig(reader, "data_");
-  config.failure_domain = reader.GetString("failure_domain", config.node.name);
-  if (const absl::Status status = ValidateName("failure domain", config.failure_domain); !status.ok()) {
-    reader.RejectValue("failure_domain", fmt::format("is invalid: {}", std::string(status.message())));
-  }
+  config.failure_domain = ReadFailureDomain(reader, config.node.name);
   config.run_directory = reader.GetPath("run_directory", "/run/sidewinder/server");
   config.disk_paths = ReadDiskPaths(reader);
   config.create_disk_size = ReadCreateDiskSize(reader);

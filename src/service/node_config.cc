@@ -28,6 +28,14 @@ ListenConfig ReadListenConfig(ConfigReader& reader, const std::string& key_prefi
   return config;
 }
 
+std::string ReadFailureDomain(ConfigReader& reader, const std::string& default_domain) {
+  std::string domain = reader.GetString("failure_domain", default_domain);
+  if (const absl::Status status = ValidateName("failure domain", domain);
+      domain != default_domain && !status.ok())
+    reader.RejectValue("failure_domain", fmt::format("is invalid: {}", std::string(status.message())));
+  return domain;
+}
+
 std::optional<TlsConfig> ReadTlsConfig(ConfigReader& reader) {
   if (reader.GetChoice("transport", {"tls", "plaintext"}, "tls") == "plaintext") {
     if (reader.HasKey("tls")) reader.RejectValue("transport", "conflicts with [tls]; remove one of them");

@@ -45,10 +45,12 @@ struct NodeConfig {
   std::optional<TlsConfig> tls;  // Absent in plaintext.
 };
 
-// All three record their errors in `reader`.
+// These functions record their errors in `reader`.
 NodeConfig ReadNodeConfig(ConfigReader& reader, Role role);
 // Reads "<key_prefix>listen_address" and "<key_prefix>advertise_address".
 ListenConfig ReadListenConfig(ConfigReader& reader, const std::string& key_prefix);
+// Reads "failure_domain". Only `default_domain` may be empty.
+std::string ReadFailureDomain(ConfigReader& reader, const std::string& default_domain);
 // Reads "transport" and the table "tls".
 std::optional<TlsConfig> ReadTlsConfig(ConfigReader& reader);
 

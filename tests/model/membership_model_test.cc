@@ -1,6 +1,6 @@
-// An exhaustive search of the membership protocol with a replica move: three replicas, two hosts and etcd.
-// A crashed host is one that takes no more steps. Writes are atomic; timing is not modelled. An attach uses
-// the product's DecideAttach.
+// An exhaustive search of the membership protocol with a replica move: three or four replicas, two hosts and
+// etcd. A crashed host is one that takes no more steps. Writes are atomic; timing is not modelled. An attach
+// uses the product's DecideAttach.
 #include <array>
 #include <bit>
 #include <deque>
@@ -15,7 +15,6 @@ namespace sidewinder {
 namespace {
 
 using Mask = uint8_t;
-constexpr Mask kAllReplicas = 7;
 
 // Per execution.
 struct Bounds {
@@ -42,6 +41,9 @@ struct Bounds {
   bool has_repair_owner = false;
   // An owner with a clean grant may detach before it has committed a record.
   bool has_early_detach = false;
+  // The initial replicas. One more can be added, and then any stale one removed. The host may keep any
+  // subset, so 2 also covers a change of the count in either direction.
+  int replica_count = 2;
 };
 
 enum class PlantedBug {
@@ -88,8 +90,8 @@ struct Host {
 
 struct State {
   std::array<Host, 2> hosts;
-  std::array<Record, 3> fences, records, durable_records, snapshot_records;
-  std::array<uint8_t, 3> min_generations;
+  std::array<Record, kMaxReplicaCount> fences, records, durable_records, snapshot_records;
+  std::array<uint8_t, kMaxReplicaCount> min_generations;
   Record etcd_record;
   uint8_t generation, clean, restart_count, change_count, server_restart_count;
   Mask layout, deleted, stale, lost, half_resynced, unconfirmed, rolled_back, unstored_fences;
@@ -104,7 +106,11 @@ class Search {
 
   // Returns the violated property, or an empty string.
   std::string FindViolation() {
-    AddState({.etcd_record = {.in_sync = 3}, .clean = 1, .layout = 3, .stale = 4});
+    const Mask layout = all_replicas_ >> 1;
+    AddState({.etcd_record = {.in_sync = layout},
+              .clean = 1,
+              .layout = layout,
+              .stale = static_cast<Mask>(layout + 1)});
     for (; !queue_.empty(); queue_.pop_front()) {
       const State& state = queue_.front();
       for (const Host& host : state.hosts) {
@@ -149,12 +155,12 @@ class Search {
       next.min_generations[std::countr_zero(std::exchange(next.unconfirmed, 0))] = state.generation;
       AddState(next);
     }
-    for (const Mask replica : {1, 2, 4}) {
+    for (Mask replica = 1; replica <= all_replicas_; replica <<= 1) {
       State next = state;
       if (!Contains(state.layout | state.deleted, replica)) {
         next.layout |= replica;
-      } else if (state.layout == kAllReplicas && (!Contains(state.etcd_record.in_sync, replica) ||
-                                                  bug_ == PlantedBug::kRemovalIgnoresRecord)) {
+      } else if (state.layout == all_replicas_ && (!Contains(state.etcd_record.in_sync, replica) ||
+                                                   bug_ == PlantedBug::kRemovalIgnoresRecord)) {
         next.layout &= ~replica;
         next.deleted |= replica;
       }
@@ -164,7 +170,7 @@ class Search {
 
   void ExploreDeclarations(const State& state) {
     if (!bounds_.has_declaration || state.lost != 0 || state.clean != 0) return;
-    for (const Mask replica : {1, 2, 4}) {
+    for (Mask replica = 1; replica <= all_replicas_; replica <<= 1) {
       const Mask survivors = state.etcd_record.in_sync & ~replica;
       if (survivors == 0 || survivors == state.etcd_record.in_sync) continue;
       State next = state;
@@ -176,7 +182,7 @@ class Search {
 
   void ExploreServerRestarts(const State& state) {
     if (!bounds_.has_tentative_records || state.server_restart_count > 0) return;
-    for (int index = 0; index < 3; ++index) {
+    for (int index = 0; index < slot_count_; ++index) {
       State next = state;
       ++next.server_restart_count;
       if (bug_ != PlantedBug::kServerRestartIgnored) next.durable_records[index].suspects = 0;
@@ -223,14 +229,14 @@ class Search {
         next.etcd_record = std::max(next.etcd_record, report);
     });
     if (current.phase == Phase::kIdle) return;
-    for (int index = 0; index < 3; ++index) ExploreReplica(state, current, index);
+    for (int index = 0; index < slot_count_; ++index) ExploreReplica(state, current, index);
     ExploreChanges(state, current);
     AddStep(HasGuest(current) && current.phase >= Phase::kServing &&
                 Contains(current.streams, current.required) &&
                 (!current.lacks_stored_record || bug_ == PlantedBug::kWriteBeforeStoredRecord),
             [&](State& next, Host& host) {
               const bool is_loss_accepted = Contains(next.lost & ~host.lost, host.readable);
-              if (!is_loss_accepted) next.stale |= kAllReplicas & ~host.required;
+              if (!is_loss_accepted) next.stale |= all_replicas_ & ~host.required;
               next.has_second_owner_written |= bounds_.has_lost_fences && host.generation == 2;
             });
     AddStep(current.lost != state.lost, [](State& next, Host& host) {
@@ -416,20 +422,27 @@ class Search {
     if (bug_ == PlantedBug::kRestartTrustsStateFile && Contains(current.streams, state.layout) &&
         state.etcd_record == current.file_record)
       return current.file_record.in_sync;
-    AttachEvidence evidence{.layout_mask = current.has_old_file ? state.layout : kAllReplicas,
+    AttachEvidence evidence{.layout_mask = current.has_old_file ? state.layout : all_replicas_,
                             .fenced_mask = static_cast<ReplicaMask>(current.streams | current.pending_opens),
                             .lost_mask = current.lost,
                             .may_witness_be_copy = current.has_old_file};
     if (bug_ == PlantedBug::kAttachFencesTwo && std::popcount(current.streams) == 2)
-      evidence.fenced_mask = kAllReplicas;
+      evidence.fenced_mask = all_replicas_;
     if (current.etcd_set != 0) evidence.etcd_record = {.member_mask = current.etcd_set};
     if (current.file_record.in_sync != 0) evidence.witness_record = SummarizeRecord(current.file_record);
-    for (int index = 0; index < 3; ++index) {
+    for (int index = 0; index < slot_count_; ++index) {
       if (Contains(current.streams, 1 << index) && state.records[index].in_sync != 0)
         evidence.replica_records[index] = SummarizeRecord(RestoreSuspects(state.records[index]));
     }
-    // Of the other records, the host remembers only the highest. It takes the slot that has no replica.
-    evidence.replica_records[3] = SummarizeRecord(current.proposal);
+    // Of the other records, the host remembers only the highest. It takes the slot that has no replica, or
+    // else that of one of its members, whose older record it overrides in DecideAttach anyway.
+    const RecordSummary highest = SummarizeRecord(current.proposal);
+    if (slot_count_ < kMaxReplicaCount) {
+      evidence.replica_records[slot_count_] = highest;
+    } else if (highest.member_mask != 0) {
+      std::optional<RecordSummary>& record = evidence.replica_records[std::countr_zero(highest.member_mask)];
+      if (!record || record->version < highest.version) record = highest;
+    }
     const AttachDecision decision = DecideAttach(evidence);
     return decision.candidate_mask & ~(current.has_old_file ? decision.suspect_mask : 0);
   }
@@ -437,7 +450,7 @@ class Search {
   void ExploreChanges(const State& state, const Host& current) {
     const bool is_opening = current.phase == Phase::kOpening;
     const Mask members = is_opening ? FindCandidates(state, current) : current.proposal.in_sync;
-    for (Mask kept = 1; kept <= kAllReplicas; ++kept) {
+    for (Mask kept = 1; kept <= all_replicas_; ++kept) {
       const bool can_retry = current.phase == Phase::kAttaching && kept != current.proposal.in_sync;
       AddStep((is_opening || can_retry) && Contains(members & current.streams, kept),
               [&](State&, Host& host) {
@@ -468,6 +481,8 @@ class Search {
 
   const PlantedBug bug_;
   const Bounds bounds_;
+  const int slot_count_ = bounds_.replica_count + 1;
+  const Mask all_replicas_ = (1 << slot_count_) - 1;
   absl::flat_hash_set<uint64_t> visited_;  // 64-bit fingerprints.
   std::deque<State> queue_;
   int host_index_ = 0;
@@ -560,6 +575,22 @@ TEST(MembershipModelTest, DISABLED_GuestsOfAReadOnlySourceMustWaitForAStoredReco
 TEST(MembershipModelTest, DISABLED_LargerBoundsAreSafe) {
   for (Bounds bounds : {kDeclarationBounds, kLostFenceBounds}) {
     bounds.change_count = 2;
+    EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+  }
+}
+
+TEST(MembershipModelTest, MoveOfAThirdReplicaIsSafe) {
+  const Bounds bounds{.change_count = 1, .replica_count = 3};
+  EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
+  for (const PlantedBug bug : {PlantedBug::kAttachFencesTwo, PlantedBug::kUncleanGrantIsWitness})
+    EXPECT_EQ(Search(bug, bounds).FindViolation(), "stale read");
+  EXPECT_EQ(Search(PlantedBug::kRejoinSkipsEtcd, bounds).FindViolation(), "in-sync replica deleted");
+}
+
+TEST(MembershipModelTest, DISABLED_LargerBoundsAreSafeWithThreeReplicas) {
+  for (Bounds bounds : {Bounds{2, 0, 2}, Bounds{1, 1, 2}, Bounds{2, 0, 1, true}, Bounds{1, 1, 1, true},
+                        kDeclarationBounds, Bounds{.change_count = 1, .has_repair_owner = true}}) {
+    bounds.replica_count = 3;
     EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
   }
 }

@@ -186,11 +186,11 @@ absl::Status ListHosts(const Arguments& arguments, AdminClient& client) {
     hosts.erase(std::remove_if(hosts.begin(), hosts.end(), std::mem_fn(&admin::Host::up)), hosts.end());
   }
   if (arguments.IsGiven("--json")) return PrintFieldJson(reply, "hosts");
-  std::vector<TableRow> rows = {{"NAME", "STATE", "VOLUMES", "VERSION", "ADDRESS"}};
+  std::vector<TableRow> rows = {{"NAME", "STATE", "VOLUMES", "VERSION", "ADDRESS", "DOMAIN"}};
   for (const admin::Host& host : hosts) {
     rows.push_back({host.name(), FormatState(arguments, host.up() ? "up" : "down"),
                     std::to_string(host.volume_count()), FormatOptionalText(host.version()),
-                    host.control_address()});
+                    host.control_address(), FormatOptionalText(host.failure_domain())});
   }
   return PrintLine(FormatTable(rows));
 }

@@ -44,7 +44,14 @@ absl::Status CreateVolume(const Arguments& arguments, AdminClient& client) {
     request.set_disk_serial(arguments.GetText("--serial"));
     SW_RETURN_IF_ERROR(ValidateDiskSerial(request.disk_serial()));
   }
+  if (arguments.IsGiven("--replicas")) request.set_replica_count(arguments.GetInteger("--replicas"));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::CreateVolume, request));
+  if (std::cmp_less(volume.replicas_size(), request.replica_count())) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {0} was created with two replicas, because the controller runs a release before "
+                    "3.0.0; upgrade the controllers, then run `sidewinder volume replicas {0} 3`",
+                    volume.name()));
+  }
   return PrintVolume(arguments, volume,
                      fmt::format("Created volume {} of {} on {}.", volume.name(),
                                  FormatSize(volume.size_bytes()), FormatReplicas(volume)));
@@ -155,6 +162,17 @@ absl::Status MoveVolume(const Arguments& arguments, AdminClient& client) {
                                  volume.name(), FormatReplicas(volume)));
 }
 
+absl::Status SetReplicaCount(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::SetReplicaCountRequest>(arguments);
+  request.set_replica_count(arguments.GetInteger("COUNT"));
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::SetReplicaCount, request));
+  if (arguments.IsGiven("--wait")) return WaitForHealthyVolume(arguments, client);
+  return PrintVolume(
+      arguments, volume,
+      fmt::format("Volume {0} keeps {1} replicas: {2}. Follow it with `sidewinder volume wait {0}`.",
+                  volume.name(), volume.replica_count(), FormatReplicas(volume)));
+}
+
 absl::Status ScrubVolume(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::ScrubVolumeRequest>(arguments);
   request.set_kept_server(arguments.GetText("--keep"));
@@ -253,6 +271,25 @@ Command DefineSubcommand(const std::string& name, const std::string& help,
   return {name, help, BindAdminClient(run), std::move(parameters)};
 }
 
+Command DefineCreateCommand(const Parameter& size) {
+  return DefineSubcommand(
+      "create", "Create a volume that reads as zeroes", CreateVolume,
+      {size,
+       MakeOption("--replicas", kInteger, "Number of replicas, 2 or 3; default: as many as --servers, or 2")
+           .SetRange(2, 3),
+       MakeOption("--servers", kText,
+                  "One server per replica, comma-separated; default: automatic placement"),
+       MakeOption("--serial", kText, "Serial number that a guest sees; default: from the name")});
+}
+
+Command DefineReplicasCommand() {
+  Parameter count = MakePositional("COUNT", "Number of replicas, 2 or 3").SetRange(2, 3);
+  count.type = kInteger;
+  return DefineSubcommand(
+      "replicas", "Change the number of replicas, attached or not", SetReplicaCount,
+      {count, MakeFlag("--wait", "Return when the change has ended"), MakeTimeoutOption()});
+}
+
 Command DefineListCommand() {
   return {"list",
           "List volumes",
@@ -281,11 +318,7 @@ Command DefineVolumeCommand() {
       .name = "volume",
       .help = "Manage volumes",
       .subcommands = {
-          DefineSubcommand(
-              "create", "Create a volume that reads as zeroes", CreateVolume,
-              {size,
-               MakeOption("--servers", kText, "Two servers, comma-separated; default: automatic placement"),
-               MakeOption("--serial", kText, "Serial number that a guest sees; default: from the name")}),
+          DefineCreateCommand(size),
           DefineSubcommand(
               "attach", "Serve a volume on a host, and print how a guest connects", AttachVolume,
               AppendHypervisorOptions(
@@ -309,12 +342,13 @@ Command DefineVolumeCommand() {
               {MakeOption("--from", kText, "Server of the replica to replace").SetRequired(),
                MakeOption("--to", kText, "Server of the new replica; default: automatic placement"),
                MakeFlag("--wait", "Return when the move has ended"), MakeTimeoutOption()}),
+          DefineReplicasCommand(),
           DefineSubcommand("wait", "Wait until a volume is healthy and no replica is moving",
                            WaitForHealthyVolume, {MakeTimeoutOption()}),
-          DefineSubcommand(
-              "scrub", "Verify the replicas and repair damage", ScrubVolume,
-              {MakeOption("--keep", ValueType::kText, "Server whose data replaces what differs on the other"),
-               MakeTimeoutOption()}),
+          DefineSubcommand("scrub", "Verify the replicas and repair damage", ScrubVolume,
+                           {MakeOption("--keep", ValueType::kText,
+                                       "Server whose data replaces what differs on the others"),
+                            MakeTimeoutOption()}),
           DefineSubcommand("resize", "Grow a volume, attached or not", ResizeVolume, {size}),
           DefineSubcommand("limit", "Limit a volume's guest I/O", SetVolumeLimits,
                            {MakeOption("--iops", kInteger, "Requests per second; 0 removes the limit"),

@@ -9,6 +9,7 @@
 #include "policy/etcd_restart.h"
 #include "policy/owner_suspension.h"
 #include "policy/ownership.h"
+#include "policy/replica_count.h"
 #include "policy/serial_assignment.h"
 
 namespace sidewinder {
@@ -23,6 +24,13 @@ absl::Status RequireHostAnswers(const ControllerContext& context, const std::str
   const absl::Status status = context.nodes.GetHostStatus(host, {}).status();
   if (!IsOutcomeUnknown(status)) return status;
   return absl::FailedPreconditionError(fmt::format("{}; {}", std::string(status.message()), advice));
+}
+
+absl::Status CheckHostRelease(const ControllerContext& context, const std::string& host,
+                              const pb::VolumeRecord& volume) {
+  return context.cache.ReadIndex([&](const FleetIndex& index) {
+    return CheckHostServesLayout(host, volume.layout(), index.topology());
+  });
 }
 
 // An owner that answers detaches cleanly, after which the next owner needs only one replica.
@@ -58,6 +66,7 @@ absl::StatusOr<pb::VolumeRecord> RecordAttachment(const ControllerContext& conte
       return absl::AbortedError(
           fmt::format("a later request detached volume {} from {}", request.name(), request.host()));
     }
+    SW_RETURN_IF_ERROR(CheckHostRelease(context, request.host(), volume));
     SW_RETURN_IF_ERROR(AssignHost(volume, request.host(), kind, GetUnixMilliseconds()));
     if (kind == AttachKind::kGuest) ResolveDiskSerialCollision(volume, host_volumes, GetUnixMilliseconds());
     RememberRequest(volume, request.request_id());
@@ -123,7 +132,10 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
   if (request.takeover())
     SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name(), request.request_id(), check_host));
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
-  if (!WasRequestApplied(volume, request.request_id())) SW_RETURN_IF_ERROR(check_host());
+  if (!WasRequestApplied(volume, request.request_id())) {
+    SW_RETURN_IF_ERROR(check_host());
+    SW_RETURN_IF_ERROR(CheckHostRelease(context, request.host(), volume));
+  }
   SW_RETURN_IF_ERROR(context.cache.ReadIndex(
       [&](const FleetIndex& index) { return CheckCleanFlagCurrent(volume, index.topology()); }));
   const auto displaces_owner = [&](const pb::VolumeRecord& current) {

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "controller/operations/request_history.h"
 #include "policy/layout_changes.h"
+#include "policy/replica_labels.h"
 #include "policy/restored_layout.h"
 
 namespace sidewinder {
@@ -43,7 +44,8 @@ bool IsUnusedReplica(const pb::StoredReplica& stored) {
   if (stored.fence().generation() != 0 || stored.open() || !label.ParseFromString(stored.label()))
     return false;
   if (stored.has_record()) return stored.record().ByteSizeLong() == 0;
-  return label.disk_hashes_size() == 2 && label.etcd_term_id() == 0 && GetHighestGeneration(stored) == 0;
+  return label.disk_hashes_size() == GetLabelReplicaCount(label) && label.etcd_term_id() == 0 &&
+         GetHighestGeneration(stored) == 0;
 }
 
 // The stored list can be 30 minutes old.

@@ -7,6 +7,7 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/attachment_operations.h"
 #include "policy/layout_changes.h"
+#include "protocol/messages.h"
 #include "service/parallel.h"
 
 namespace sidewinder {
@@ -14,6 +15,8 @@ namespace {
 
 void AddStepEvents(const ControllerContext& context, const RepairStep& step, Transaction& transaction) {
   const std::string& name = step.volume->layout().name();
+  if (step.replica_count != 0)
+    transaction.events.push_back(MakeReplicaCountEvent(context, transaction.value.volume()));
   if (step.kind == RepairStep::Kind::kReplace) {
     const pb::ReplicaLocation* old_replica = FindReplica(*step.volume, step.old_replica_id);
     transaction.events.push_back(MakeEvent({.kind = "replica_move_started",
@@ -91,6 +94,9 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
   const bool adds_replica = step.kind == RepairStep::Kind::kReplace;
   Reservation reservation;
   if (adds_replica) {
+    // A label has no room to announce a replica that a full layout would refuse.
+    pb::VolumeRecord trial = *step.volume;
+    SW_RETURN_IF_ERROR(ApplyRepairStep(trial, step, /*unix_milliseconds=*/0));
     SW_ASSIGN_OR_RETURN(reservation,
                         context.reserver.ReserveLocation(
                             layout, step.replica, GetCopySource(*step.volume, step.old_replica_id),
@@ -126,6 +132,13 @@ absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& cont
     DiscardReplica(context, layout.volume_id(), step.replica);
   }
   return volume;
+}
+
+pb::Event MakeReplicaCountEvent(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  return MakeEvent({.kind = "replica_count_set",
+                    .volume = volume.layout().name(),
+                    .detail = fmt::format("replica_count={}", GetReplicaCount(volume.layout())),
+                    .actor = context.actor});
 }
 
 void DiscardReplica(const ControllerContext& context, VolumeId volume_id,

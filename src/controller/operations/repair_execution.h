@@ -12,6 +12,8 @@ namespace sidewinder {
 absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& context, const RepairStep& step,
                                                    uint64_t request_id = 0);
 
+pb::Event MakeReplicaCountEvent(const ControllerContext& context, const pb::VolumeRecord& volume);
+
 // Orders the deletion of a replica that is certain never to enter a layout.
 void DiscardReplica(const ControllerContext& context, VolumeId volume_id, const pb::ReplicaLocation& replica);
 

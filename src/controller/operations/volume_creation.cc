@@ -7,8 +7,10 @@
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
+#include "controller/operations/replica_count_operations.h"
 #include "controller/operations/request_history.h"
 #include "policy/etcd_restart.h"
+#include "policy/replica_count.h"
 #include "policy/replica_loss.h"
 #include "policy/salvage.h"
 #include "policy/serial_assignment.h"
@@ -71,11 +73,12 @@ absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const Controll
   return std::optional(*volume);
 }
 
-pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes) {
+pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes, int replica_count) {
   pb::VolumeLayout layout;
   layout.set_volume_id(GenerateId(GetThreadRandom()));
   layout.set_name(name);
   layout.set_size_bytes(size_bytes);
+  SetReplicaCount(layout, replica_count);
   InitializeDiskSerial(layout);
   return layout;
 }
@@ -84,17 +87,30 @@ void DiscardReplicas(const ControllerContext& context, const pb::VolumeLayout& l
   for (const auto& replica : layout.replicas()) DiscardReplica(context, layout.volume_id(), replica);
 }
 
+absl::StatusOr<int> GetRequestedReplicaCount(const admin::CreateVolumeRequest& request) {
+  const std::set<std::string> servers(request.servers().begin(), request.servers().end());
+  const uint32_t implied_count = servers.empty() ? kDefaultReplicaCount : request.servers_size();
+  const uint32_t replica_count = request.replica_count() != 0 ? request.replica_count() : implied_count;
+  if (request.replica_count() != 0) SW_RETURN_IF_ERROR(ValidateReplicaCount(replica_count));
+  if (servers.empty() || (servers.size() == implied_count && implied_count == replica_count &&
+                          ValidateReplicaCount(replica_count).ok()))
+    return replica_count;
+  return absl::InvalidArgumentError(fmt::format(
+      "servers={} must name {} different servers", fmt::join(request.servers(), ","),
+      request.replica_count() != 0 ? fmt::format("replica_count={}", replica_count) : "three or two"));
+}
+
 // A server may have failed since its last heartbeat, so automatic placement tries others.
 absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context,
-                                                const admin::CreateVolumeRequest& request,
+                                                const admin::CreateVolumeRequest& request, int replica_count,
                                                 std::vector<Reservation>& reservations) {
   std::vector<std::string> failed_servers;
   while (true) {
-    std::vector placements(
-        2, PlacementRequest{.size_bytes = request.size_bytes(), .excluded_servers = failed_servers});
+    std::vector placements(replica_count, PlacementRequest{.size_bytes = request.size_bytes(),
+                                                           .excluded_servers = failed_servers});
     for (int index = 0; index < request.servers_size(); ++index)
       placements[index].required_server = request.servers(index);
-    pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes());
+    pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes(), replica_count);
     SetExplicitDiskSerial(layout, request.disk_serial());
     reservations.clear();
     SW_ASSIGN_OR_RETURN(reservations, context.reserver.ReserveReplicas(layout.volume_id(), placements));
@@ -160,12 +176,13 @@ absl::Status CheckSalvageSourceUnchanged(const ControllerContext& context,
       fmt::format("the replicas of volume {} changed during the copy; repeat the command", request.name()));
 }
 
-// The new volume starts with one replica, on the disk of the source. The leader adds the second.
+// The new volume starts with one replica, on the disk of the source. The leader adds the others.
 absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& context,
                                                   const admin::SalvageVolumeRequest& request,
                                                   const SalvageSource& source) {
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
-  pb::VolumeLayout layout = MakeEmptyLayout(request.new_name(), original.layout().size_bytes());
+  pb::VolumeLayout layout =
+      MakeEmptyLayout(request.new_name(), original.layout().size_bytes(), GetReplicaCount(original.layout()));
   pb::ReplicaLocation& target = *layout.add_replicas() = source.location;
   target.set_replica_id(GenerateId(GetThreadRandom()));
   target.clear_retiring();
@@ -222,17 +239,17 @@ absl::StatusOr<admin::Volume> CreateVolume(const ControllerContext& context,
                                            const admin::CreateVolumeRequest& request) {
   SW_RETURN_IF_ERROR(ValidateVolumeSize(request.size_bytes()));
   if (!request.disk_serial().empty()) SW_RETURN_IF_ERROR(ValidateDiskSerial(request.disk_serial()));
-  if (!request.servers().empty() &&
-      (request.servers_size() != 2 || request.servers(0) == request.servers(1))) {
-    return absl::InvalidArgumentError(
-        fmt::format("servers={} must name two different servers", fmt::join(request.servers(), ",")));
-  }
+  SW_ASSIGN_OR_RETURN(const int replica_count, GetRequestedReplicaCount(request));
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.name(), request.request_id()));
   if (!volume) {
+    SW_RETURN_IF_ERROR(CheckControllersSupportCount(context, replica_count));
     std::vector<Reservation> reservations;
-    SW_ASSIGN_OR_RETURN(const pb::VolumeLayout layout, CreateReplicas(context, request, reservations));
-    const std::string detail = fmt::format("{} on {} and {}", FormatSize(layout.size_bytes()),
-                                           layout.replicas(0).server(), layout.replicas(1).server());
+    SW_ASSIGN_OR_RETURN(const pb::VolumeLayout layout,
+                        CreateReplicas(context, request, replica_count, reservations));
+    std::vector<std::string> servers;
+    for (const pb::ReplicaLocation& replica : layout.replicas()) servers.push_back(replica.server());
+    const std::string detail =
+        fmt::format("{} on {}", FormatSize(layout.size_bytes()), fmt::join(servers, " and "));
     const EventFields event{
         .kind = "volume_created", .volume = request.name(), .detail = detail, .actor = context.actor};
     SW_ASSIGN_OR_RETURN(volume, CommitVolume(context, layout, request.request_id(), event));

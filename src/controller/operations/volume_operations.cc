@@ -26,20 +26,6 @@ namespace admin = pb::admin;
 // Long enough for the host to open the volume and to report the scrub's progress.
 constexpr uint64_t kScrubHoldMilliseconds = 60'000;
 
-// Lets the audits that follow a restart of etcd end, so that the running servers of a volume can be labelled.
-void WaitForAudits(const ControllerContext& context, const std::string& name) {
-  constexpr Duration kAuditTimeout = 3s;
-  const auto has_pending_audit = [&](const FleetIndex& index) {
-    const SharedVolume volume = index.FindVolumeByName(name);
-    return volume && std::ranges::any_of(volume->layout().replicas(), [&](const auto& replica) {
-             return index.topology().IsServerUp(replica.server()) &&
-                    IsAuditPending(index.topology(), replica);
-           });
-  };
-  const MonotonicTime deadline = GetMonotonicTime() + kAuditTimeout;
-  while (context.cache.ReadIndex(has_pending_audit) && GetMonotonicTime() < deadline) SleepFor(50ms);
-}
-
 absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, const pb::VolumeRecord& volume,
                                            const admin::MoveVolumeRequest& request) {
   const auto kept_replicas = ListKeptReplicas(volume);
@@ -64,20 +50,6 @@ absl::StatusOr<pb::VolumeRecord> StartMove(const ControllerContext& context, con
   return ExecuteRepairStep(context, step, request.request_id());
 }
 
-absl::StatusOr<pb::VolumeRecord> ChangeLayout(const ControllerContext& context, const std::string& name,
-                                              uint64_t request_id,
-                                              const RecordStore::VolumeMutation& mutate) {
-  pb::VolumeRecord previous;
-  const auto change = [&](pb::VolumeRecord& volume, Transaction& transaction) {
-    previous = volume;
-    return ApplyOnce(request_id, mutate)(volume, transaction);
-  };
-  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, change));
-  DeliverAssignments(context, volume).IgnoreError();  // The host's next heartbeat causes a retry.
-  if (HasLabelChanged(previous, volume)) LabelReplicas(context, volume);
-  return volume;
-}
-
 // Only a label that was written after the commit shows that an old copy of etcd's data lacks the resize.
 absl::StatusOr<admin::Volume> ConfirmResize(const ControllerContext& context,
                                             const pb::VolumeRecord& volume) {
@@ -100,7 +72,8 @@ absl::Status HoldForScrub(const ControllerContext& context, pb::VolumeRecord& vo
   }
   volume.set_hold_until_unix_milliseconds(GetUnixMilliseconds() + kScrubHoldMilliseconds);
   if (volume.is_repair()) return absl::OkStatus();
-  const auto host = Placer(topology, context.policy.overcommit_ratio, GetThreadRandom()).ChooseRepairHost();
+  const auto host =
+      Placer(topology, context.policy.overcommit_ratio, GetThreadRandom()).ChooseRepairHost(volume.layout());
   if (!host) return absl::FailedPreconditionError("no host is up to run the scrub");
   return AssignHost(volume, *host, AttachKind::kRepair, GetUnixMilliseconds());
 }
@@ -131,6 +104,33 @@ absl::StatusOr<pb::VolumeRecord> CommitScrubResult(const ControllerContext& cont
 }
 
 }  // namespace
+
+void WaitForAudits(const ControllerContext& context, const std::string& name) {
+  constexpr Duration kAuditTimeout = 3s;
+  const auto has_pending_audit = [&](const FleetIndex& index) {
+    const SharedVolume volume = index.FindVolumeByName(name);
+    return volume && std::ranges::any_of(volume->layout().replicas(), [&](const auto& replica) {
+             return index.topology().IsServerUp(replica.server()) &&
+                    IsAuditPending(index.topology(), replica);
+           });
+  };
+  const MonotonicTime deadline = GetMonotonicTime() + kAuditTimeout;
+  while (context.cache.ReadIndex(has_pending_audit) && GetMonotonicTime() < deadline) SleepFor(50ms);
+}
+
+absl::StatusOr<pb::VolumeRecord> ChangeLayout(const ControllerContext& context, const std::string& name,
+                                              uint64_t request_id,
+                                              const RecordStore::VolumeMutation& mutate) {
+  pb::VolumeRecord previous;
+  const auto change = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    previous = volume;
+    return ApplyOnce(request_id, mutate)(volume, transaction);
+  };
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.UpdateVolume(name, change));
+  DeliverAssignments(context, volume).IgnoreError();  // The host's next heartbeat causes a retry.
+  if (HasLabelChanged(previous, volume)) LabelReplicas(context, volume);
+  return volume;
+}
 
 absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(const bool is_deleted,

@@ -11,7 +11,10 @@ constexpr Duration kAdmissionLifetime = 500ms;
 }  // namespace
 
 bool AdmissionLease::AcquireAdmission() {
-  const int copy_count = std::max(std::popcount(context_.replicas.GetMask(&Replica::IsReadable)), 1);
+  const int readable_count = std::max(std::popcount(context_.replicas.GetMask(&Replica::IsReadable)), 1);
+  // Every move of a complete volume ranks behind the rebuild of a third replica.
+  const int copy_count =
+      readable_count < GetReplicaCount(context_.layout()) ? readable_count : kMaxReplicaCount - 1;
   const bool has_changed = copy_count != requested_copy_count_;
   // The server does not reorder a waiting request.
   if (has_changed && is_request_outstanding_) ReleaseAdmission();

@@ -46,6 +46,7 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
       {"fault.detach_volume", &FaultGenerator::DetachVolume},
       {"fault.migrate_volume", &FaultGenerator::MigrateVolume},
       {"fault.move_replica", &FaultGenerator::MoveReplica},
+      {"fault.change_replica_count", &FaultGenerator::ChangeReplicaCount},
       {"fault.drain_server", &FaultGenerator::DrainServer},
       {"fault.resize_volume", &FaultGenerator::ResizeVolume},
       {"fault.create_or_delete_volume", &FaultGenerator::CreateOrDeleteVolume},

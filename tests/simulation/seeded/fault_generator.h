@@ -112,6 +112,7 @@ class FaultGenerator {
   bool DetachVolume();
   bool MigrateVolume();
   bool MoveReplica();
+  bool ChangeReplicaCount();
   bool DrainServer();
   bool ResizeVolume();
   bool ScrubVolume();

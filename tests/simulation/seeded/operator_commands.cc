@@ -1,5 +1,6 @@
 #include "policy/layout_changes.h"
 #include "policy/replica_loss.h"
+#include "protocol/messages.h"
 #include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/fault_rules.h"
 #include "tests/simulation/world/final_checks.h"
@@ -43,6 +44,13 @@ bool FaultGenerator::MoveReplica() {
   const auto& replicas = world_.GetVolumeRecord(volume_id).layout().replicas();
   world_.controller().MoveReplica(
       volume_id, replicas[static_cast<int>(random_.DrawIndex(replicas.size()))].replica_id());
+  return true;
+}
+
+bool FaultGenerator::ChangeReplicaCount() {
+  const VolumeId volume_id = DrawVolume();
+  world_.admin().SetReplicaCount(volume_id,
+                                 GetReplicaCount(world_.GetVolumeRecord(volume_id).layout()) == 2 ? 3 : 2);
   return true;
 }
 

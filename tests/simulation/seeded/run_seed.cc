@@ -49,6 +49,10 @@ WorldConfig DrawWorldConfig(uint64_t seed) {
   config.uses_grants = random.DrawBool();
   config.controller_count = random.DrawElement({1, 2});
   if (random.DrawBool(0.2)) config.control.startup_delay = ControlPolicy{}.startup_delay;
+  if (config.server_count > 2 && random.DrawBool(0.4)) {
+    config.three_replica_volume_count = random.DrawInteger(1, config.volume_count);
+    config.server_count += random.DrawElement({0, 1, 2});
+  }
   spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms is_etcd_witness={}", seed,
                config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
                config.mirror.ejection_witness == EjectionWitness::kEtcd);
@@ -248,7 +252,8 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
     WaitUntilHealed(world, result);
   };
   if (faults.RestartCorruptServer()) wait_for_recovery();
-  if (world.config().server_count > 2 && world.IsSettled(1) && random.DrawBool(0.1)) {
+  if (world.config().server_count > GetReplicaCount(world.GetVolumeRecord(1).layout()) &&
+      world.IsSettled(1) && random.DrawBool(0.1)) {
     CheckIdleRepair(world, 1);
     wait_for_recovery();
   }

@@ -35,6 +35,7 @@ bool ScratchVolume::ToggleExistence() {
   pb::admin::CreateVolumeRequest request;
   request.set_name(kScratchName);
   request.set_size_bytes(kMiB);
+  if (world_.config().three_replica_volume_count > 0) request.set_replica_count(3);
   last_call_ = world_.controller().StartAdminCall(
       CreateVolume, request, scope_.Bind([this] { created_layout_ = FindRecord()->layout(); }));
   return true;

@@ -9,7 +9,7 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
   CountRareBranch("world.idle_repair_checked");
   SeededRandom& random = world.scheduler().random();
   const pb::VolumeRecord& volume = world.GetVolumeRecord(volume_id);
-  const int index = random.DrawElement({0, 1});
+  const int index = static_cast<int>(random.DrawIndex(volume.layout().replicas_size()));
   const pb::ReplicaLocation replica = volume.layout().replicas(index);
   world.corruption().SetDeadDisk(MakeDiskSubject(replica.server(), replica.disk_index()));
   SimulatedServer& server = world.FindServer(replica.server());

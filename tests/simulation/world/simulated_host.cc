@@ -109,6 +109,7 @@ void SimulatedHost::RequestHeartbeat() {
 void SimulatedHost::SendHeartbeat() {
   pb::HostHeartbeat heartbeat;
   heartbeat.mutable_registration()->set_name(name());
+  heartbeat.mutable_registration()->set_supports_replica_count(true);
   heartbeat.mutable_registration()->set_control_address(GetAddress());
   *heartbeat.mutable_etcd_position() = etcd_position_;
   *heartbeat.mutable_status() = GetStatus();

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
+#include "controller/operations/replica_count_operations.h"
 #include "controller/operations/restore_operations.h"
 #include "policy/restore_progress.h"
 #include "protocol/messages.h"
@@ -59,6 +60,14 @@ void SimulatedOperator::DetachHost(VolumeId volume_id, const std::string& host, 
   request.set_request_id(world_.scheduler().random().DrawBits());
   const auto call = world_.controller().StartAdminCall(sidewinder::DetachVolume, request);
   if (is_forced) risky_calls_.push_back(call);
+}
+
+void SimulatedOperator::SetReplicaCount(VolumeId volume_id, int replica_count) {
+  pb::admin::SetReplicaCountRequest request;
+  request.set_name(world_.GetVolumeRecord(volume_id).layout().name());
+  request.set_replica_count(replica_count);
+  request.set_request_id(world_.scheduler().random().DrawBits());
+  world_.controller().StartAdminCall(ChangeReplicaCount, request);
 }
 
 void SimulatedOperator::DrainServer(const std::string& server, bool is_cancellation) {

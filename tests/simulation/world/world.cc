@@ -76,8 +76,11 @@ pb::VolumeLayout World::MakeInitialLayout(VolumeId volume_id) {
   layout.set_volume_id(volume_id);
   layout.set_name(fmt::format("vol{}", volume_id));
   layout.set_size_bytes(config_.volume_size);
-  std::array<uint64_t, 2> server_indexes{volume_id - 1, volume_id};
+  std::vector<uint64_t> server_indexes{volume_id - 1, volume_id};
+  if (std::cmp_less_equal(volume_id, config_.three_replica_volume_count))
+    server_indexes.push_back(volume_id + 1);
   if (config_.has_common_server) server_indexes = {0, 1 + (volume_id - 1) % (servers_.size() - 1)};
+  SetReplicaCount(layout, server_indexes.size());
   for (const uint64_t server_index : server_indexes) {
     const SimulatedServer& server = servers_[server_index % servers_.size()];
     pb::ReplicaLocation& replica = *layout.add_replicas();
@@ -102,10 +105,11 @@ SimulatedAttachment* World::FindOwner(VolumeId volume_id) {
 bool World::IsSettled(VolumeId volume_id) {
   const pb::VolumeRecord& volume = GetVolumeRecord(volume_id);
   SimulatedAttachment* owner = FindOwner(volume_id);
+  const int replica_count = GetReplicaCount(volume.layout());
   if (owner == nullptr || guest(volume_id).attachments() != std::vector{owner} ||
-      volume.transition() != pb::VolumeRecord::NONE || volume.layout().replicas_size() != 2 ||
+      volume.transition() != pb::VolumeRecord::NONE || volume.layout().replicas_size() != replica_count ||
       HasRetiringReplica(volume) || !controller_.IsVerified(volume) ||
-      volume.membership().in_sync_replica_ids_size() != 2) {
+      volume.membership().in_sync_replica_ids_size() != replica_count) {
     return false;
   }
   const pb::AttachmentStatus status = owner->product().GetStatus();

@@ -17,7 +17,8 @@ struct WorldConfig {
   int host_count = 2;
   int controller_count = 1;
   int volume_count = 1;
-  bool has_common_server = false;  // server0 holds one replica of each volume, and the others take turns.
+  int three_replica_volume_count = 0;  // The first volumes start with three replicas.
+  bool has_common_server = false;      // server0 holds one replica of each volume, and the others take turns.
   uint64_t volume_size = 256 * kMiB;
   uint64_t disk_bytes_per_second = 200 * kMiB;
   MediumOptions medium{.size = kGiB, .garbage_offset = kMiB};

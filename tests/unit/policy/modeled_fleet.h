@@ -2,6 +2,7 @@
 
 #include "policy/automatic_moves.h"
 #include "policy/layout_changes.h"
+#include "protocol/messages.h"
 #include "replica/trend_meter.h"
 #include "tests/unit/policy/test_fleet.h"
 
@@ -29,6 +30,7 @@ class ModeledFleet {
     layout.set_volume_id(guests.size() + 1);
     layout.set_name(std::to_string(1000 + guests.size()));
     layout.set_size_bytes(size_bytes);
+    SetReplicaCount(layout, server_indexes.size());
     for (const int server_index : server_indexes)
       *layout.add_replicas() = MakeTestLocation(++last_replica_id_, server_index);
     fleet_.volumes.push_back(std::make_shared<pb::VolumeRecord>(MakeVolumeRecord(layout, kTestTime)));
@@ -46,6 +48,10 @@ class ModeledFleet {
         moves.push_back(step);
       }
     }
+  }
+
+  void AttachVolume(size_t index, const std::string& host) {
+    EditVolume(index, [&](pb::VolumeRecord& volume) { volume.set_owner_host(host); });
   }
 
   FleetSnapshot& fleet() { return fleet_; }

@@ -450,6 +450,7 @@ TEST_F(RestoreTest, LargestLabelFits) {
   layout.set_iops_limit(UINT64_MAX);
   layout.set_bytes_per_second_limit(UINT64_MAX);
   layout.add_lost_replica_ids(9);
+  layout.set_replica_count(3);
   for (const int index : {2, 3})
     (*layout.add_replicas() = MakeTestLocation(index + 1, index)).set_retiring(true);
   position_.set_revision(INT64_MAX);

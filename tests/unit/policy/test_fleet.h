@@ -101,6 +101,7 @@ inline FleetSnapshot MakeTestFleet(int server_count, int disk_count = 1,
   }
   const auto host = std::make_shared<pb::HostRegistration>();
   host->set_name("host0");
+  host->set_supports_replica_count(true);
   fleet.topology.hosts["host0"] = host;
   fleet.topology.host_presence_counts["host0"] = 1;
   for (const pb::VolumeRecord& volume : volumes) {
