@@ -53,6 +53,10 @@ absl::Status ValidateLoadConfig(const LoadConfig& config) {
     status.Update(absl::InvalidArgumentError(
         fmt::format("request_size={} is not a multiple of {}", config.request_size, kSectorSize)));
   }
+  if (config.alignment % kSectorSize != 0) {
+    status.Update(absl::InvalidArgumentError(
+        fmt::format("alignment={} is not a multiple of {}", config.alignment, kSectorSize)));
+  }
   if (config.segment_size % kBlockSize != 0) {
     status.Update(absl::InvalidArgumentError(
         fmt::format("segment_size={} is not a multiple of {}", config.segment_size, kBlockSize)));

@@ -34,6 +34,8 @@ struct LoadConfig {
   double hot_block_fraction = 0.2;  // Of requests: those that start in a volume's hottest 256 KiB.
   double volume_skew = 0.8;         // Zipf exponent of the volumes' shares of `rate`; 0 is uniform.
   uint64_t request_size = 0;        // 0 selects the reference mix of 512 bytes to 1 MiB.
+  uint64_t alignment = 0;           // Of offsets in a segment. 0 is a block, or a sector for other lengths.
+  bool is_sequential = false;       // Each request follows the previous one, through all segments.
   // Mean bytes per volume that requests touch, divided like `rate`. Bounds the disk space used.
   uint64_t working_set_size = 8 * kMiB;
   // The working set consists of segments of this size, spread over the volume. Small ones need much metadata

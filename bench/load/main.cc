@@ -37,6 +37,9 @@ void AddTrafficOptions(CLI::App& app, LoadConfig& config) {
   app.add_option("--read-only-volumes", config.read_only_volume_count, "Number before those that only read");
   AddUnitOption(app, "--request-size", config.request_size, ParseSize, FormatSize,
                 "Fixed request size; 0 selects the reference mix");
+  AddUnitOption(app, "--alignment", config.alignment, ParseSize, FormatSize,
+                "Alignment of random offsets; 0 is 4K for whole blocks, and otherwise 512");
+  app.add_flag("--sequential", config.is_sequential, "Send each request at the end of the previous one");
   AddUnitOption(app, "--working-set", config.working_set_size, ParseSize, FormatSize,
                 "Mean bytes per volume that requests touch");
   AddUnitOption(app, "--segment-size", config.segment_size, ParseSize, FormatSize,

@@ -47,18 +47,32 @@ TrafficPattern::TrafficPattern(const LoadConfig& config, size_t target_index, do
 
 LoadRequest TrafficPattern::DrawRequest(uint64_t volume_size) {
   const uint64_t length = DrawLength();
-  const uint64_t alignment = length % kBlockSize == 0 ? kBlockSize : kSectorSize;
-  uint64_t offset_limit = kSegmentSize - length + alignment;
+  if (config_.is_sequential)
+    return {.operation = DrawOperation(), .range = GetNextSequentialRange(length, volume_size)};
+  const uint64_t default_alignment = length % kBlockSize == 0 ? kBlockSize : kSectorSize;
+  const uint64_t alignment = config_.alignment != 0 ? config_.alignment : default_alignment;
+  uint64_t offset_limit = AlignDown(kSegmentSize - length, alignment) + alignment;
   uint64_t segment_index = 0;
   if (DrawBoolean(config_.hot_block_fraction)) {
     offset_limit = std::min(offset_limit, kHotRangeSize);
   } else if (length <= config_.segment_size) {
     segment_index = random_() % CountSegments(volume_size);
-    offset_limit = GetSegmentSize(segment_index) - length + alignment;
+    offset_limit = AlignDown(GetSegmentSize(segment_index) - length, alignment) + alignment;
   }
   const uint64_t offset =
       GetSegmentOffset(segment_index, volume_size) + AlignDown(random_() % offset_limit, alignment);
   return {.operation = DrawOperation(), .range = {offset, length}};
+}
+
+// Skips the rest of a segment that is too short. The first segment has room for every length.
+ByteRange TrafficPattern::GetNextSequentialRange(uint64_t length, uint64_t volume_size) {
+  while (sequential_position_ + length > GetSegmentSize(sequential_segment_index_)) {
+    sequential_segment_index_ = (sequential_segment_index_ + 1) % CountSegments(volume_size);
+    sequential_position_ = 0;
+  }
+  const uint64_t offset = GetSegmentOffset(sequential_segment_index_, volume_size) + sequential_position_;
+  sequential_position_ += length;
+  return {offset, length};
 }
 
 std::vector<ByteRange> TrafficPattern::ListSegments(uint64_t volume_size) const {

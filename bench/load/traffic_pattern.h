@@ -31,6 +31,7 @@ class TrafficPattern {
     return segment_index == 0 ? kSegmentSize : config_.segment_size;
   }
   uint64_t GetSegmentOffset(uint64_t segment_index, uint64_t volume_size) const;
+  ByteRange GetNextSequentialRange(uint64_t length, uint64_t volume_size);
   bool DrawBoolean(double probability);
   uint64_t DrawLength();
   LoadOperation DrawOperation();
@@ -39,6 +40,8 @@ class TrafficPattern {
   const bool is_read_only_;
   const uint64_t segment_count_;
   std::mt19937_64 random_;
+  uint64_t sequential_segment_index_ = 0;
+  uint64_t sequential_position_ = 0;  // In that segment.
 };
 
 }  // namespace sidewinder

@@ -10,6 +10,7 @@ import burst
 import chaos
 import cpu_cost
 import data_path
+import full_volumes
 import large_discard
 import mass_freeze
 import overload
@@ -142,6 +143,16 @@ def test_data_path_measures_every_case(tmp_path):
     table = data_path.run_benchmark(data_path.parse_arguments([*options, f"--output-directory={tmp_path}"]))
     assert {row.partition(",")[0] for row in table.samples} == data_path.CASES.keys()
     assert table.samples["write, k IOPS"]["vhost-plaintext"][0] > 0
+
+
+def test_full_volumes_measures_both_layouts(tmp_path):
+    cases = ["cold-mix", "misaligned-write", "write-1m-sequential"]
+    options = "--rounds 1 --seconds 0.5 --warm-up-seconds 0 --raw-seconds 0.2 --dense-mib 16 --spread-gib 1"
+    table = full_volumes.run_benchmark(full_volumes.parse_arguments(
+        [*options.split(), "--disks-per-server=2", f"--output-directory={tmp_path}", "--cases", *cases]))
+    for case in cases:
+        assert table.samples[f"{case}, share of raw"]["sidewinder"][0] > 0
+        assert table.samples[f"{case}, device operations"]["sidewinder"][0] > 0
 
 
 def test_cpu_cost_measures_the_build_and_the_floor():
