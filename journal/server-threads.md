@@ -61,6 +61,21 @@ workers submit operations one by one, so that fewer of them share a flush.
 
 [server-cpu.md](server-cpu.md#the-request-path) has the changes to the request path.
 
+## A starved server
+
+The packing took wall time for load. A server without CPU time then looked either saturated or, while it waited inside its system call, idle. Both released all loops to their own threads.
+
+**Method.** Two servers with 24 disks on ext4, each under a cgroup quota, and a closed loop of 48 volumes at depth 4. Runs alternated. Cells are IOPS; active threads; the longest wait in ms.
+
+| Load of a thread | 0.1 cores | 0.2 cores | 0.5 cores |
+| --- | --- | --- | --- |
+| Wall time | 1,123; 24; 591. 1,180; 23; 954. 1,099; 20; 887 | 3,129; 23; 242. 2,884; 22; 210 | 11,302-13,844; 1; 73-122 |
+| At most twice its CPU time | 1,165; 16; 501 | | 11,256; 1; 69 |
+| **That, and a process whose threads wait for a CPU is not idle** | 1,647; 1; 325. 2,203; 1; 210. 2,457; 1; 218 | 3,715; 1; 120. 4,334; 5; 167. 4,374; 1; 149 | 11,978-16,427; 1; 64-81 |
+
+The first guess, that the false saturation was the cause, was mostly wrong: the false idleness was. Not built: plain CPU time as the load. A thread that gets 70% of a CPU on a busy
+machine would then keep all loops, although more threads would get more.
+
 ## Start-up errors
 
 A disk with an overwritten superblock cannot be told from one with foreign data. Refusing to start on foreign data would

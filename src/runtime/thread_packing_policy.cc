@@ -8,8 +8,8 @@ namespace {
 
 constexpr Duration kLoadTimeConstant = 400ms;
 
-// All in cores. Below these total loads, a shared thread would sleep between most events too, and save less
-// than its kernel workers cost.
+// All in cores. Below these total loads, which include threads that wait for a CPU, a shared thread would
+// sleep between most events too, and save less than its kernel workers cost.
 constexpr double kMinTotalLoadToShare = 0.35;
 constexpr double kMinTotalLoadToKeepSharing = 0.25;
 constexpr double kMaxLoopLoad = 0.4;
@@ -26,9 +26,13 @@ constexpr double kMaxWaitFraction = 0.2;  // Of the disks' latency.
 // one.
 constexpr double kSharedCostFactor = 0.7;
 constexpr double kMergedCostFactor = 0.9;
+// A thread that gets less than 1 / kMaxCpuShortfall of a CPU is starved, and more threads would only divide
+// that share. Above it, they may get more CPU time in total.
+constexpr int kMaxCpuShortfall = 2;
 
 double GetLoad(const ThreadPackingPolicy::LoadSample& sample) {
-  return ToSeconds(sample.busy_time) / ToSeconds(sample.elapsed_time);
+  return ToSeconds(std::min(sample.busy_time, kMaxCpuShortfall * sample.cpu_time)) /
+         ToSeconds(sample.elapsed_time);
 }
 
 double GetDecay(Duration elapsed_time) {
@@ -52,7 +56,8 @@ void ThreadPackingPolicy::RecordLoopLoad(const LoadSample& sample) {
 std::optional<size_t> ThreadPackingPolicy::AssignThread(const LoadSample& sample) {
   const std::lock_guard lock(mutex_);
   const double load = GetLoad(sample);
-  const bool is_idle = !shares_when_idle_ && total_load_.value - load < kMinTotalLoadToShare;
+  const bool is_idle =
+      !shares_when_idle_ && total_load_.value - load + sample.waiting_thread_count < kMinTotalLoadToShare;
   if (is_idle || load > kMaxLoopLoad) return std::nullopt;
   const std::optional<size_t> thread_index = FindThread(kSharedCostFactor * load);
   if (thread_index) {
@@ -70,7 +75,8 @@ size_t ThreadPackingPolicy::RecordThreadLoad(size_t thread_index, const LoadSamp
   total_load_.AddSample(sample);
   load.AddSample(sample);
   request_latencies_[thread_index] = request_latency;
-  const bool is_idle = !shares_when_idle_ && total_load_.value < kMinTotalLoadToKeepSharing;
+  const bool is_idle =
+      !shares_when_idle_ && total_load_.value + sample.waiting_thread_count < kMinTotalLoadToKeepSharing;
   if (loop_count == 0 || GetLoad(sample) > kSaturatedLoad || is_idle ||
       FindThread(kMergedCostFactor * load.value).value_or(thread_index) < thread_index) {
     load.value = 0;

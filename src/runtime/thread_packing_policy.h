@@ -19,6 +19,8 @@ class ThreadPackingPolicy {
     Duration busy_time{};
     Duration elapsed_time{};
     MonotonicTime end_time;
+    Duration cpu_time = busy_time;    // Less than `busy_time` if the thread has waited for a CPU.
+    double waiting_thread_count = 0;  // See CpuWaitMeter.
   };
 
   ThreadPackingPolicy(size_t shared_thread_count, bool shares_when_idle)

@@ -116,7 +116,7 @@ void UringEventLoop::Run() {
     polling_policy_.RecordIteration(send_time - current_time_);
     peak_send_delay_.AddSample(send_time - current_time_, send_time);
     if (const std::optional<double> thread_count = cpu_wait_meter_.SampleWaitingThreadCount(send_time))
-      batching_policy_.RecordWaitingThreadCount(*thread_count);
+      batching_policy_.RecordWaitingThreadCount(waiting_thread_count_ = *thread_count);
     if (std::exchange(has_leaving_loop_, false)) ReleaseLeavingFollowers();
     if (iteration_handler_ && !is_stopping_) {
       iteration_handler_(send_time - current_time_ + std::exchange(long_poll_time_, 0s), send_time);

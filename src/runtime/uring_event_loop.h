@@ -92,6 +92,8 @@ class UringEventLoop final : public EventLoop {
   }
   // A moving average of RecordLatency on this thread.
   Duration GetMeanLatency() const { return mean_latency_; }
+  // The latest sample of this thread's CpuWaitMeter.
+  double GetWaitingThreadCount() const { return waiting_thread_count_; }
   // A hint for how to wait: a Unix socket has sent or received `byte_count` bytes.
   void RecordUnixSocketTransfer(size_t byte_count) {
     runner_->batching_policy_.RecordUnixSocketTransfer(byte_count);
@@ -161,6 +163,7 @@ class UringEventLoop final : public EventLoop {
   PollingPolicy polling_policy_;
   BatchingPolicy batching_policy_;
   CpuWaitMeter cpu_wait_meter_;
+  double waiting_thread_count_ = 0;
   bool skips_batch_interval_ = false;
   bool has_leaving_loop_ = false;                // A follower may be pinned or stopping.
   bool has_queued_io_ = false;                   // An entry other than a poll may be unsubmitted.

@@ -54,6 +54,22 @@ TEST_F(ThreadPackingPolicyTest, ReleasesOneLoopUnderSustainedLoadAndAllAtSaturat
   EXPECT_EQ(policy.RecordThreadLoad(0, CreateSample(1), 9, 0s), 9);
 }
 
+TEST_F(ThreadPackingPolicyTest, StarvedLoopsShareOneThreadUntilItGetsCpuTime) {
+  const auto create_starved_sample = [this](double cpu_fraction) {
+    ThreadPackingPolicy::LoadSample sample = CreateSample(1);
+    sample.cpu_time = std::chrono::duration_cast<Duration>(interval * cpu_fraction);
+    sample.waiting_thread_count = 1 - cpu_fraction;
+    return sample;
+  };
+  AdvanceTime(10s);
+  for (int index = 0; index < 24; ++index) policy.RecordLoopLoad(create_starved_sample(0.004));
+  for (int index = 0; index < 24; ++index) EXPECT_EQ(policy.AssignThread(create_starved_sample(0.004)), 0);
+  AdvanceTime(10s);
+  EXPECT_EQ(policy.RecordThreadLoad(0, create_starved_sample(0.1), 24, 0s), 0);
+  AdvanceTime(ThreadPackingPolicy::kSampleInterval);
+  EXPECT_EQ(policy.RecordThreadLoad(0, create_starved_sample(0.6), 24, 0s), 24);
+}
+
 TEST_F(ThreadPackingPolicyTest, EmptiesTheLastThreadAndThenTheFirstAsTheLoadFalls) {
   ASSERT_EQ(AssignLoops(4, 0.3), (std::vector<size_t>{2, 2, 0}));
   AdvanceTime(10s);
