@@ -147,12 +147,37 @@ Nothing more could be deleted. Each rule of `WaitingWriters` and `PeerWrites` co
 ## Second independent review
 
 Another independent model tester checked those fixes with QEMU 7.2 on both front ends: immediate restarts after SIGKILL and `quit`, takeovers, migrations to and from a 2.0.1 host,
-saves, and volumes that move between running VMs. No data was overwritten. Three hot plugs cost a VM its disk, and are in [Known issues](../docs/known-issues.md):
+saves, and volumes that move between running VMs. No data was overwritten. Three hot plugs cost a VM its disk.
+Two had one cause: a record described a process, and outlived that process's use of the volume. A use now ends when the process closes its last connection itself.
 
-| Case | Cause | Possible fix, not built |
+| Case | Cause | Fix |
 | --- | --- | --- |
-| A volume alternates between VMs on its owner and its standby. | The stored `WritingVm` outlives an unplug, so the next plug looks like a resumed source. | Inherit the record only at a reconnect. |
-| A migrated VM plugs a volume from its command line again, beside another VM. | `-incoming` and the socket stay in the command line. | Admit only a process's first connection as a destination. That needs a record of closed connections. |
-| A vhost-user disk is unplugged while the daemon is down, and another VM on that host writes. | The first VM counts as absent. | The proxy could record that QEMU closed the connection. |
+| A volume alternates between VMs on its owner and its standby. | The stored `WritingVm` outlives an unplug, so the next plug looks like a resumed source. | Only a reconnect inherits the record. A new use deletes it. |
+| A migrated VM plugs a volume from its command line again, beside another VM. | `-incoming` and the socket stay in the command line. | The registry's file lists incoming VMs that have unplugged the disk, and they count as hot plugs from then on. |
+| A vhost-user disk is unplugged while the daemon is down, and another VM on that host writes. | The first VM counts as absent. | Not built, and in [Known issues](../docs/known-issues.md). No daemon sees that use end, so the proxy would have to record it. |
 
 The refusal on the other host has a cost: a terminated destination whose write is held stays connected, so by that rule no VM boots on the owner until it is killed or its host is detached.
+
+## A source that is busy at the handover
+
+Without contact, a source that resumed at once and kept writing never counted as resumed, since a busy VM may be a terminated one that empties its queue. Both VMs then wrote, in turns.
+But the other host knows whether its own VM is incoming, and a source completes its writes before its destination runs. So a busy VM now reports its resume too, and that revokes only an incoming VM.
+
+| Attempt | Result in the model |
+| --- | --- |
+| Any busy VM revokes an incoming one | It revokes the live VM in 13 steps: a terminated VM empties its queue, while its successor, which has not written yet, migrates. |
+| Unless it has been absent, or a later VM has connected to its host | It revokes the live VM in 17 steps: the busy VM is a terminated destination, and its resumed source had arrived by migration and never written. |
+| **Chosen:** it must also have booted on its host | No violation in 12 million states |
+
+**Cost.** That VM's host keeps the volume until the peer has answered. So in a partition, a successor that was booted on the standby waits for the contact or a detach once the terminated VM has written.
+
+The rest has equal histories. In each, the hosts have no contact, and VM A is on the owner, and incoming VM B on the standby.
+
+| What the nodes see | One history | The other |
+| --- | --- | --- |
+| A writes, and then B's first write takes the volume | A's write preceded the end of the migration, so B's must run. | A had resumed and B was terminated, so B's must not. Both of A's writes run under the same sequence, and the hosts share no clock. |
+| A is busy at the handover, and a third VM has been on its host, or may have been while A was absent | A is B's source, and has resumed. | A was terminated and empties its queue. The third VM was B's source, and B is live. |
+| A is incoming too and busy, and B has not written before | A is B's source, and has resumed. | B is A's source, and has resumed. |
+
+The code is coarser than this table in one respect: one reconnect, or one arrival by migration, disqualifies a busy source for as long as it runs.
+The first row's window could shrink if the controller told the owner that a destination's write has requested the handover. That is not built, and a write just before that message would stay ambiguous.

@@ -91,9 +91,6 @@ class Attachment final : private MigrationRouter::Owner {
     return environment_.handler.GetConnectionState(client);
   }
   bool HasConnectedVm() const override { return environment_.handler.HasConnectedVm(); }
-  ClientKind GetClientKind(uint64_t guest_id) const override {
-    return environment_.handler.GetClientKind(guest_id);
-  }
   void RevokeProcess(uint64_t guest_id) override { environment_.handler.RevokeProcess(guest_id); }
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.

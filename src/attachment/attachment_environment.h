@@ -1,6 +1,5 @@
 #pragma once
 
-#include "attachment/client_kind.h"
 #include "attachment/migration_router.h"
 #include "base/network.h"
 #include "mirror/detection/lagging_servers.h"
@@ -32,9 +31,7 @@ class AttachmentHandler {
   virtual ConnectionState GetConnectionState(BlockDevice::ClientId /*client*/) const {
     return ConnectionState::kOpen;
   }
-  // For a connected process.
   virtual bool HasConnectedVm() const { return false; }
-  virtual ClientKind GetClientKind(uint64_t /*guest_id*/) const { return ClientKind::kUnknown; }
 
   // Refuses that client process from now on, if it is connected or has lost its connection.
   virtual void RevokeProcess(uint64_t /*guest_id*/) {}

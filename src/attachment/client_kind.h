@@ -8,7 +8,7 @@ enum class ClientKind {
   kTool,
   kBootedVm,    // A QEMU system emulator without the option -incoming.
   kIncomingVm,  // It was started with this volume to receive a live migration or a saved VM.
-  kMigratedVm,  // It has that option, but its command line does not name this volume, as after a hot plug.
+  kMigratedVm,  // It has that option, but was not started with this volume, or has unplugged it since.
 };
 
 inline bool IsVm(ClientKind kind) { return kind != ClientKind::kUnknown && kind != ClientKind::kTool; }

@@ -125,10 +125,10 @@ bool MigrationRouter::FailIfSuperseded(ClientId client, StatusCallback& callback
   return true;
 }
 
-void MigrationRouter::AddClient(ClientId client, uint64_t process_id) {
-  const ClientKind kind = owner_.GetClientKind(process_id);
+void MigrationRouter::RegisterClient(ClientId client, uint64_t process_id, ClientKind kind,
+                                     bool is_reconnect) {
   waiting_writers_.AddClient(client, process_id, IsVm(kind));
-  if (IsVm(kind)) resume_detector_.AddClient(client, process_id, kind);
+  if (IsVm(kind)) resume_detector_.AddClient(client, process_id, kind, is_reconnect);
 }
 
 void MigrationRouter::RemoveClient(ClientId client) {

@@ -33,7 +33,6 @@ class RateLimiter final : public BlockDevice {
   void WriteZeroes(ByteRange range, StatusCallback callback) override;
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
   void SelectClient(ClientId client) override { client_ = client; }
-  void AddClient(ClientId client, uint64_t process_id) override { device_.AddClient(client, process_id); }
   void RemoveClient(ClientId client) override { device_.RemoveClient(client); }
   void RecordDisconnectRequest(ClientId client) override { device_.RecordDisconnectRequest(client); }
   void CancelClientRequests(ClientId client) override;

@@ -14,17 +14,26 @@ ResumeDetector::Vm* ResumeDetector::FindVm(BlockDevice::ClientId client) const {
 void ResumeDetector::StoreVm(Vm& vm) {
   if (vm.record.start_sequence() == 0)
     vm.record.set_start_sequence(state_file_.content().assignment().sequence());
-  vm.record.set_source_sequence(stored_.source_sequence());
-  vm.record.set_resume_sequence(stored_.resume_sequence());
-  stored_ = vm.record;
+  StoreRecord(vm.record);
+}
+
+void ResumeDetector::StoreRecord(pb::WritingVm record) {
+  *record.mutable_resume() = stored_.resume();
+  stored_ = std::move(record);
   state_file_.StoreWritingVm(stored_);
 }
 
-void ResumeDetector::AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientKind kind) {
+void ResumeDetector::AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientKind kind,
+                               bool is_reconnect) {
+  // A VM that has closed its connections has unplugged the disk, so its record is that of an earlier use.
+  if (stored_.process_id() == process_id && !is_reconnect && !vms_.contains(process_id)) StoreRecord({});
+  for (auto& [other_id, other_vm] : vms_) other_vm.may_have_successor |= other_id != process_id;
   Vm& vm = vms_[process_id];
+  vm.may_have_successor |= is_reconnect || kind != ClientKind::kBootedVm;
   clients_[client] = &vm;
   if (stored_.process_id() == process_id) vm.record = stored_;
   vm.record.set_process_id(process_id);
+  vm.record.set_is_incoming(kind == ClientKind::kIncomingVm);
   if (kind == ClientKind::kBootedVm && vm.GetFirstSequence() == 0)
     vm.boot_sequence = state_file_.content().assignment().sequence();
   if (!is_migrating_) StoreVm(vm);
@@ -41,8 +50,8 @@ void ResumeDetector::SetMigrating(bool is_migrating) {
   is_migrating_ = is_migrating;
   if (is_migrating) return;
   has_peer_held_write_ = false;
-  if (stored_.resume_sequence() != 0 || stored_.is_displaced()) {
-    stored_.clear_resume_sequence();
+  if (stored_.resume().sequence() != 0 || stored_.is_displaced()) {
+    stored_.clear_resume();
     stored_.clear_is_displaced();
     state_file_.StoreWritingVm(stored_);
   }
@@ -75,10 +84,11 @@ bool ResumeDetector::RecordSubmittedWrite(BlockDevice::ClientId client) {
   Vm* const vm = FindVm(client);
   if (vm == nullptr || (vm->record.process_id() == stored_.process_id() && !vm->record.is_displaced()))
     return false;
-  const bool has_resumed = vm->record.is_displaced() && !vm->is_draining;
+  const bool has_resumed = vm->record.is_displaced() && !(vm->is_draining && vm->may_have_successor);
   if (has_resumed) {
-    stored_.set_source_sequence(vm->GetFirstSequence());
-    stored_.set_resume_sequence(state_file_.content().assignment().sequence());
+    stored_.mutable_resume()->set_source_sequence(vm->GetFirstSequence());
+    stored_.mutable_resume()->set_sequence(state_file_.content().assignment().sequence());
+    stored_.mutable_resume()->set_was_busy(vm->is_draining);
     resume_time_ = loop_.GetTime();
   }
   vm->record.clear_is_displaced();
@@ -104,10 +114,10 @@ bool ResumeDetector::IsRevoked(BlockDevice::ClientId client) const {
 }
 
 std::optional<uint64_t> ResumeDetector::ApplyPeerState(const pb::PeerState& state) {
-  const pb::WritingVm& peer_vm = state.writing_vm();
+  const pb::WritingVm::Resume& resume = state.writing_vm().resume();
   has_peer_held_write_ = !state.held_writes().empty();
-  if (stored_.has_no_source() || peer_vm.source_sequence() >= stored_.start_sequence() ||
-      stored_.start_sequence() >= peer_vm.resume_sequence())
+  if (stored_.has_no_source() || resume.source_sequence() >= stored_.start_sequence() ||
+      stored_.start_sequence() >= resume.sequence() || (resume.was_busy() && !stored_.is_incoming()))
     return std::nullopt;
   if (const auto entry = vms_.find(stored_.process_id()); entry != vms_.end())
     entry->second.is_revoked = true;

@@ -23,7 +23,7 @@ class ResumeDetector {
       : loop_(loop), state_file_(state_file), stored_(state_file.content().writing_vm()) {}
 
   // Only for the connections of VMs. The other calls ignore other clients.
-  void AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientKind kind);
+  void AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientKind kind, bool is_reconnect);
   void RemoveClient(BlockDevice::ClientId client);
   void SetMigrating(bool is_migrating);
   // Call when this host gives up the volume, once every received write has started.
@@ -37,7 +37,7 @@ class ResumeDetector {
 
   // True if a VM may have resumed since `time`.
   bool HasResumedSince(MonotonicTime time) const {
-    return stored_.resume_sequence() != 0 && resume_time_ >= time;
+    return stored_.resume().sequence() != 0 && resume_time_ >= time;
   }
   bool IsUnwrittenDestination(BlockDevice::ClientId client) const;
   bool IsRevoked(BlockDevice::ClientId client) const;
@@ -56,9 +56,10 @@ class ResumeDetector {
     pb::WritingVm record;
     uint64_t boot_sequence = 0;  // At its first connection, unless it is incoming.
     bool is_revoked = false;
-    // It was busy at the release. So it is no stopped source, but may be a replaced VM that empties its
-    // queue.
+    // It was busy at the release, so it may be a replaced VM that empties its queue.
     bool is_draining = false;
+    bool may_have_successor =
+        false;  // It has a source, has been absent, or has shared this host with a later VM.
     size_t write_count = 0;
     MonotonicTime finish_time;  // Of its last write.
   };
@@ -66,6 +67,7 @@ class ResumeDetector {
   Vm* FindVm(BlockDevice::ClientId client) const;
   // Sets the `start_sequence` of `vm` if it has none, and stores its record.
   void StoreVm(Vm& vm);
+  void StoreRecord(pb::WritingVm record);  // Keeps the latest resume.
 
   EventLoop& loop_;
   ClientStateFile& state_file_;

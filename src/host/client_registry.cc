@@ -27,9 +27,15 @@ absl::Status ClientRegistry::LoadEntries() {
   std::istringstream text(content.value_or(""));
   std::list<Entry> entries;
   for (Entry entry; text >> entry.process.process_id >> entry.process.start_time >> entry.sequence;) {
-    if (!MayBeRunning(entry.process)) continue;
-    SW_ASSIGN_OR_RETURN(entry.kind, ReadClientKind(entry.process, path_.stem().string()));
-    entries.push_back(entry);
+    if (MayBeRunning(entry.process)) entries.push_back(entry);
+  }
+  text.clear();
+  unplugged_vms_.clear();
+  std::string keyword;
+  for (ProcessIdentity process; text >> keyword >> process.process_id >> process.start_time;)
+    unplugged_vms_.push_back(process);
+  for (Entry& entry : entries) {
+    SW_ASSIGN_OR_RETURN(entry.kind, ClassifyProcess(entry.process));
   }
   entries_ = std::move(entries);
   file_size_ = content.value_or("").size();
@@ -43,10 +49,13 @@ absl::Status ClientRegistry::StoreEntries() {
   constexpr size_t kLineLength = 64;
   constexpr size_t kPageSize = 4 * kKiB;
   std::string text;
-  for (const Entry& entry : entries_) {
-    text += fmt::format("{} {} {}", entry.process.process_id, entry.process.start_time, entry.sequence);
-    text.append(kLineLength - 1 - text.size() % kLineLength, ' ').push_back('\n');
-  }
+  const auto append_line = [&](std::string_view line) {
+    text += fmt::format("{:{}}\n", line, kLineLength - 1);
+  };
+  for (const Entry& entry : entries_)
+    append_line(fmt::format("{} {} {}", entry.process.process_id, entry.process.start_time, entry.sequence));
+  for (const ProcessIdentity process : unplugged_vms_)
+    append_line(fmt::format("unplugged {} {}", process.process_id, process.start_time));
   text.resize((std::max({text.size(), file_size_, kPageSize}) + kPageSize - 1) / kPageSize * kPageSize, ' ');
   if (!file_.IsOpen()) file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   int error_number = errno;
@@ -59,6 +68,15 @@ absl::Status ClientRegistry::StoreEntries() {
   return absl::OkStatus();
 }
 
+absl::StatusOr<ClientKind> ClientRegistry::ClassifyProcess(ProcessIdentity process) const {
+  if (std::ranges::count(unplugged_vms_, process) > 0) return ClientKind::kMigratedVm;
+  return ReadClientKind(process, path_.stem().string());
+}
+
+void ClientRegistry::RemoveUnpluggedVmsThatExited() {
+  std::erase_if(unplugged_vms_, std::not_fn(MayBeRunning));
+}
+
 void ClientRegistry::CommitChange() {
   admitted_writers_.clear();
   is_stored_ = false;
@@ -68,7 +86,8 @@ void ClientRegistry::CommitChange() {
 absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdentity process,
                                                                     uint64_t sequence, bool has_peer_vm) {
   SW_RETURN_IF_ERROR(RefuseIfRevoked(process.Encode()));
-  SW_ASSIGN_OR_RETURN(const ClientKind kind, ReadClientKind(process, path_.stem().string()));
+  SW_ASSIGN_OR_RETURN(const ClientKind kind, ClassifyProcess(process));
+  RemoveUnpluggedVmsThatExited();
   entries_.remove_if([](const Entry& entry) { return entry.is_lost && !MayBeRunning(entry.process); });
   auto entry = std::ranges::find_if(
       entries_, [&](const Entry& other) { return other.is_lost && other.process == process; });
@@ -88,6 +107,9 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
     return status;
   }
   return std::shared_ptr<void>(nullptr, scope_.Bind([this, entry](void*) {
+    if (entry->kind == ClientKind::kIncomingVm &&
+        std::ranges::count(entries_, entry->process, &Entry::process) == 1)
+      unplugged_vms_.push_back(entry->process);
     entries_.erase(entry);
     CommitChange();
   }));
@@ -125,7 +147,8 @@ void ClientRegistry::RetainConnections() {
   scope_.Reset();
   admitted_writers_.clear();
   for (Entry& entry : entries_) entry.is_lost = true;
-  if (!is_loaded_ || !entries_.empty()) return;
+  RemoveUnpluggedVmsThatExited();
+  if (!is_loaded_ || !entries_.empty() || !unplugged_vms_.empty()) return;
   unlink(path_.c_str());
   file_ = {};
   is_stored_ = false;
@@ -206,6 +229,12 @@ ClientKind ClientRegistry::GetClientKind(uint64_t guest_id) const {
   const auto entry =
       std::ranges::find(entries_, guest_id, [](const Entry& other) { return other.process.Encode(); });
   return entry != entries_.end() ? entry->kind : ClientKind::kUnknown;
+}
+
+bool ClientRegistry::HasReconnected(uint64_t guest_id) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.process.Encode() == guest_id && !entry.is_lost && entry.has_reconnected;
+  });
 }
 
 std::vector<uint64_t> ClientRegistry::ListLostConnections(bool is_revoked) const {

@@ -19,7 +19,8 @@ namespace sidewinder {
 //
 // A connection is open, or lost if the host has ended it. A process with a lost connection repeats its
 // requests when it reconnects, and is absent while it has no open one. A revoked process cannot connect or
-// write until it exits, or has itself closed every connection.
+// write until it exits, or has itself closed every connection. That ends its use of the volume: a later
+// connection is a hot plug, whatever the process's command line says.
 //
 // The records are in a file that outlives the attachment and the daemon, and no connection or write is
 // admitted unless that file is current. A `guest_id` is an encoded ProcessIdentity.
@@ -54,6 +55,8 @@ class ClientRegistry {
   // Returns the process id of a running VM that is connected and not revoked.
   std::optional<uint64_t> FindConnectedVm() const;
   ClientKind GetClientKind(uint64_t guest_id) const;
+  // True if an open connection of the process has replaced a lost one.
+  bool HasReconnected(uint64_t guest_id) const;
   // Returns the `guest_id` of each lost connection that is not revoked.
   std::vector<uint64_t> ListLostProcesses() const { return ListLostConnections(/*is_revoked=*/false); }
   std::vector<uint64_t> ListRevokedProcesses() const { return ListLostConnections(/*is_revoked=*/true); }
@@ -77,6 +80,8 @@ class ClientRegistry {
 
   absl::Status LoadEntries();
   absl::Status StoreEntries();
+  absl::StatusOr<ClientKind> ClassifyProcess(ProcessIdentity process) const;
+  void RemoveUnpluggedVmsThatExited();
   // Follows each change of `entries_`.
   void CommitChange();
   absl::Status RefuseIfRevoked(uint64_t guest_id);
@@ -90,7 +95,8 @@ class ClientRegistry {
   size_t file_size_ = 0;
   bool is_loaded_ = false;
   bool is_stored_ = false;
-  std::list<Entry> entries_;  // In the order of their first connections, as in the file.
+  std::list<Entry> entries_;                    // In the order of their first connections, as in the file.
+  std::vector<ProcessIdentity> unplugged_vms_;  // Incoming VMs that have closed their connections.
   absl::flat_hash_set<uint64_t> admitted_writers_;  // Caches AdmitWrite until the next change.
   CallbackScope scope_;
 };

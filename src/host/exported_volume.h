@@ -34,7 +34,6 @@ class ExportedVolume final : private AttachmentHandler {
     return sockets_.GetConnectionState(client);
   }
   bool HasConnectedVm() const override { return sockets_.HasConnectedVm(); }
-  ClientKind GetClientKind(uint64_t guest_id) const override { return sockets_.GetClientKind(guest_id); }
   void RevokeProcess(uint64_t guest_id) override { sockets_.RevokeProcess(guest_id); }
   void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }

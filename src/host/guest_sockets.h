@@ -48,7 +48,6 @@ class GuestSockets {
   size_t CountFinalWrites() const { return nbd_server_.CountFinalWrites(); }
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const;
   bool HasConnectedVm() const { return clients_.FindConnectedVm().has_value(); }
-  ClientKind GetClientKind(uint64_t guest_id) const { return clients_.GetClientKind(guest_id); }
   std::vector<uint32_t> ListRefusedProcesses() const { return clients_.ListRefusedProcesses(); }
   bool HasLostClient() const { return clients_.HasLostClient(); }
   bool IsListening() const { return nbd_listener_ != nullptr; }

@@ -4,9 +4,9 @@
 // Safety: a process does not write after it was replaced, which is after
 // - another process has written between its detach and its reconnect,
 // - a VM that connected to its host later has written, or
-// - its source has resumed and written after this process's first write arrived, and its host has not
-//   given up the volume between that write's issue and its run. A source that has never written must have
-//   booted on the owner.
+// - its source has resumed and written after this process's first write arrived. A source that has never
+//   written must have booted on the owner. One that is incoming or has been absent, or that a later VM has
+//   joined on its host, must be idle when that host gives up the volume.
 // A tool does not write beside a VM of its host that may still write.
 // Progress: the running VM is revoked only after a detach. This assumes that a VM with a
 // queued write counts as busy. If it is absent, WaitingWriters holds that write instead.
@@ -33,6 +33,8 @@ enum class PlantedBug {
   kToolWritesBesideAbsentVm,
   kDestinationRevokesSource,
   kBusyVmCountsAsSource,
+  kBusySourceSparesDestination,
+  kBusyVmIgnoresSuccessor,
   kHeldWriteRevokes,
   kHandoverPrecedesRevocation,
 };
@@ -57,6 +59,8 @@ struct Process {
   uint8_t boot_rank = 0;   // The same for the sequence at which it has booted.
   bool is_displaced = false;
   bool is_draining = false;
+  bool is_incoming = false;
+  bool may_have_successor = false;
   bool has_no_source = false;
   bool has_revocation = false;  // The peer's VM revokes it, and its own host does not know yet.
 
@@ -121,6 +125,8 @@ class ClientFencingModel final : public StateSearch<State> {
             "reconnect process", index, [&](State& next) {
               next.processes[index].is_connected = true;
               next.processes[index].is_detached = false;
+              next.processes[index].may_have_successor = !process.is_tool;
+              if (process.is_draining) next.processes[index].undone_index = kNone;
             });
     AddStep(process.is_connected && !process.is_revoked && process.write_phase == WritePhase::kQueued,
             "send write of process", index, [&](State& next) { AdmitWrite(next, index); });
@@ -143,6 +149,7 @@ class ClientFencingModel final : public StateSearch<State> {
     if (process.is_tool) return;
     const auto run_vm = [&](State& next, uint8_t source_index) {
       next.processes[index].has_run = true;
+      next.processes[index].is_incoming |= source_index != kNone;
       next.running_index = index;
       next.source_index = source_index;
       next.may_revoke_running = false;
@@ -159,7 +166,8 @@ class ClientFencingModel final : public StateSearch<State> {
     });
     AddStep(index == state.source_index && !process.is_detached && !has_successor && !process.is_replaced,
             "terminate the destination, and resume process", index, [&](State& next) {
-              if (process.start_rank != 0 || process.is_displaced)
+              if ((process.start_rank != 0 || process.is_displaced) &&
+                  !(process.is_draining && process.may_have_successor))
                 next.processes[index].undone_index = state.running_index;
               run_vm(next, kNone);
             });
@@ -213,8 +221,11 @@ class ClientFencingModel final : public StateSearch<State> {
     vm.boot_rank = 0;
     const bool is_displaced = std::exchange(vm.is_displaced, false);
     if (bug_ != PlantedBug::kDestinationRevokesSource && !is_displaced) return;
-    if (vm.is_draining && bug_ != PlantedBug::kBusyVmCountsAsSource) return;
     for (Process& other : state.processes) {
+      if (vm.is_draining && bug_ != PlantedBug::kBusyVmCountsAsSource &&
+          (!other.is_incoming || (vm.may_have_successor && bug_ != PlantedBug::kBusyVmIgnoresSuccessor) ||
+           bug_ == PlantedBug::kBusySourceSparesDestination))
+        continue;
       const uint8_t min_rank = bug_ == PlantedBug::kDestinationRevokesSource ? 0 : first_rank;
       other.has_revocation |=
           other.host == state.standby && other.start_rank > min_rank && !other.has_no_source;
@@ -226,7 +237,7 @@ class ClientFencingModel final : public StateSearch<State> {
       if (process.host != state.owner) continue;
       process.is_displaced = GetFirstRank(process) != 0;
       process.is_draining = process.write_phase != WritePhase::kIdle;
-      if (process.is_draining) process.undone_index = kNone;
+      if (process.is_draining && process.may_have_successor) process.undone_index = kNone;
     }
   }
 
@@ -266,19 +277,30 @@ class ClientFencingModel final : public StateSearch<State> {
       process.is_revoked |= process.host == host && process.is_detached && bug_ != disabling_bug;
   }
 
+  static void RecordNewVm(State& state, uint8_t host) {
+    for (Process& process : state.processes) {
+      if (process.host != host || process.is_tool) continue;
+      process.may_have_successor = true;
+      if (process.is_draining) process.undone_index = kNone;
+    }
+  }
+
   void ExploreHost(const State& state, uint8_t host) {
     for (const bool is_tool : {false, true}) {
       AddStep(IsAttached(state, host) && state.process_count < kProcessCount,
               is_tool ? "start tool on host" : "start VM on host", host, [&](State& next) {
+                if (!is_tool) RecordNewVm(next, host);
                 next.processes[next.process_count++] = {
                     .host = host,
                     .is_tool = is_tool,
                     .is_connected = true,
-                    .start_rank = is_tool || state.standby != kNone ? uint8_t{0} : ++next.last_start_rank};
+                    .start_rank = is_tool || state.standby != kNone ? uint8_t{0} : ++next.last_start_rank,
+                    .may_have_successor = !is_tool && state.standby != kNone};
               });
     }
     AddStep(IsAttached(state, host) && state.standby != kNone && state.process_count < kProcessCount,
             "start VM without -incoming on host", host, [&](State& next) {
+              RecordNewVm(next, host);
               next.processes[next.process_count++] = {
                   .host = host, .is_connected = true, .boot_rank = ++next.last_start_rank};
             });

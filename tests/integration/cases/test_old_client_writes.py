@@ -762,6 +762,35 @@ def test_terminated_destination_spares_a_source_with_a_single_write(cluster, exi
         check_promise(client.read_data(offset) == NEW_DATA, "the destination has overwritten its source")
 
 
+def test_terminated_destination_spares_a_source_that_is_busy_at_the_handover(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    source = ScriptedGuest(exit_stack, owner, "nbd")
+    destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    for server in ("server0", "server1"):
+        cluster.run("fault", "slow", server, "--median", "200ms", "--p99", "200ms")
+    cluster.run("cluster", "partition", "host0", "host1")
+    cluster.run("cluster", "pause", "controller0")  # Delays the handover.
+    offset = submit_writes_and_terminate(destination)
+    destination.process.send_signal(signal.SIGSTOP)  # Its last writes follow those of the source.
+    source.run_qmp("cont")
+    for index in range(8):  # With two batches outstanding, the source is never idle.
+        if index == 1:
+            cluster.run("cluster", "resume", "controller0")
+        for slot in range(index % 2 * 16, index % 2 * 16 + 16):
+            if index >= 2:
+                source.wait_for_request(slot)
+            source.submit_request(slot, source.WRITE, MIB + slot * BLOCK_SIZE, data=NEW_DATA)
+    source.write_data(offset, NEW_DATA, slot=32)
+    source.kill()
+    destination.process.send_signal(signal.SIGCONT)
+    cluster.run("cluster", "heal")
+    destination.process.wait(timeout=60)
+    with RawNbdClient(owner) as client:
+        check_promise(client.read_data(offset) == NEW_DATA, "the destination has overwritten its source")
+
+
 def test_stalled_destination_spares_the_successor_of_its_resumed_source(start_cluster, exit_stack):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     owner, source, destination = migrate_and_limit_iops(cluster, exit_stack)

@@ -2,9 +2,12 @@
 
 from contextlib import suppress
 
-from case_helpers import check_promise, known_bug
+import pytest
+
+from case_helpers import check_promise
 from harness import wait_until
-from scripted_clients import NEW_DATA, OLD_DATA, ScriptedGuest, attach_volume, attach_with_standby
+from scripted_clients import (NEW_DATA, OLD_DATA, ScriptedGuest, attach_volume, attach_with_standby,
+                              restart_node)
 
 
 def get_socket_path(attachment):
@@ -42,7 +45,6 @@ def check_write_succeeds(disk, message):
         check_promise(False, f"{message}: {error}")
 
 
-@known_bug("the first VM's second use looks like the resume of a source, which revokes its destination")
 def test_volume_alternates_between_vms_on_its_owner_and_its_standby(start_cluster, exit_stack):
     cluster = start_cluster(servers=2, hosts=2)
     attachments = attach_with_standby(cluster)
@@ -54,8 +56,8 @@ def test_volume_alternates_between_vms_on_its_owner_and_its_standby(start_cluste
     check_write_succeeds(plug_disk(guests[1], attachments[1]), "the volume's only user is revoked")
 
 
-@known_bug("its command line still has -incoming and the socket, so it is admitted as a destination")
-def test_migrated_vm_does_not_take_back_a_volume_that_another_vm_uses(cluster, exit_stack):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_migrated_vm_does_not_take_back_a_volume_that_another_vm_uses(cluster, exit_stack, has_restart):
     cluster.create_volume("vol0", "1G")
     attachment, boot_attachment = attach_volume(cluster, "host0"), attach_boot_volume(cluster, "host0")
     options = ("-blockdev",
@@ -66,6 +68,8 @@ def test_migrated_vm_does_not_take_back_a_volume_that_another_vm_uses(cluster, e
     source.kill()
     migrated_guest.run_qmp("blockdev-del", **{"node-name": "second"})
     guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    if has_restart:
+        restart_node(cluster, "host0")
     guest.write_data(0, NEW_DATA)
     try:
         plug_disk(migrated_guest, attachment).write_data(0, OLD_DATA)

@@ -117,7 +117,7 @@ TEST_F(AttachmentTest, StandbyThatHasMissedADetachFailsItsWaitingWrite) {
   assignment.mutable_layout()->set_size_bytes(kGiB);
   ASSERT_TRUE(attachment->ApplyAssignment(assignment).ok());
   absl::Status write_status;
-  attachment->device().AddClient(this, 7);
+  attachment->router().RegisterClient(this, 7, ClientKind::kUnknown);
   attachment->device().SelectClient(this);
   attachment->device().WriteZeroes({0, kBlockSize},
                                    [&](const absl::Status& status) { write_status = status; });

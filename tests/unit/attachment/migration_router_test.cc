@@ -41,7 +41,6 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   void RecordDiscardedWrites(size_t write_count, std::string_view) override { discard_count += write_count; }
   ConnectionState GetConnectionState(BlockDevice::ClientId) const override { return ConnectionState::kOpen; }
   bool HasConnectedVm() const override { return false; }
-  ClientKind GetClientKind(uint64_t) const override { return client_kind; }
   void RevokeProcess(uint64_t guest_id) override { revoked_ids.push_back(guest_id); }
   void SetUp() override {
     router.SetSize(kGiB);
@@ -344,7 +343,7 @@ TEST_F(MigrationRouterTest, DestinationWaitsForASilentSourceButNotForOneThatIsDo
 
 TEST_F(MigrationRouterTest, NothingOfAnEarlierMigrationAffectsTheNext) {
   peer_history.RecordLogStart(/*is_refilled=*/false, /*connection_id=*/0);
-  router.AddClient(nullptr, 7);
+  router.RegisterClient(nullptr, 7, client_kind);
   router.WriteZeroes({0, 512}, [](auto) {});
   for (const char* host : {"", "host2"}) {
     router.SetPeer(host);
@@ -411,7 +410,7 @@ TEST_F(MigrationRouterTest, FinalWriteIsDiscardedOnlyIfThePeersEarlierDaemonWrot
 TEST_F(MigrationRouterTest, WaitingClientIsSupersededOnlyByALateStartOfWrites) {
   absl::Status status;
   const auto write = [&] { router.WriteZeroes({kMiB, 512}, [&](auto result) { status = result; }); };
-  router.AddClient(nullptr, 7);
+  router.RegisterClient(nullptr, 7, client_kind);
   HandOver(peer);
   peer.WriteZeroes({0, 512}, [](auto) {});
   write();
@@ -428,7 +427,7 @@ TEST_F(MigrationRouterTest, WaitingClientIsSupersededOnlyByALateStartOfWrites) {
   EXPECT_TRUE(absl::IsFailedPrecondition(status));
 
   router.RemoveClient(nullptr);
-  router.AddClient(nullptr, 7);
+  router.RegisterClient(nullptr, 7, client_kind);
   write();
   HandOver(router);
   local_device.CompleteRequests();
@@ -447,7 +446,7 @@ TEST_F(MigrationRouterTest, EveryWaitingClientIsSuperseded) {
   const std::array<char, 64> clients{};
   size_t failure_count = 0;
   for (size_t index = 0; index < clients.size(); ++index) {
-    router.AddClient(&clients[index], index + 1);
+    router.RegisterClient(&clients[index], index + 1, client_kind);
     router.SelectClient(&clients[index]);
     router.WriteZeroes({kMiB, 512}, [&](const absl::Status& status) { failure_count += !status.ok(); });
   }
@@ -458,7 +457,7 @@ TEST_F(MigrationRouterTest, EveryWaitingClientIsSuperseded) {
 
   MigrationRouter restarted_router{loop, *this, state_file, *this};
   restarted_router.SetPeer("host0");
-  restarted_router.AddClient(nullptr, 100);
+  restarted_router.RegisterClient(nullptr, 100, client_kind);
   restarted_router.WriteZeroes({kMiB, 512}, [](auto) {});
   const std::vector<uint64_t> superseded_ids = restarted_router.waiting_writers().ListSupersededProcesses();
   for (uint64_t process_id = 1; process_id <= clients.size(); ++process_id)
@@ -472,9 +471,9 @@ struct ResumedSourceTest : MigrationRouterTest {
     MigrationRouterTest::SetUp();
     client_kind = ClientKind::kIncomingVm;
     HandOver(peer);
-    peer.AddClient(nullptr, 1);
+    peer.RegisterClient(nullptr, 1, client_kind);
     WriteOnPeer();
-    router.AddClient(nullptr, 2);
+    router.RegisterClient(nullptr, 2, client_kind);
   }
   void StartDestinationWrite() {
     router.WriteZeroes({kMiB, 512}, [this](const absl::Status& status) { write_status = status; });
@@ -491,6 +490,12 @@ struct ResumedSourceTest : MigrationRouterTest {
     HandOver(peer);
     owner.CompleteRequests();
     scheduler.RunFor(10ms);
+  }
+
+  void BootSource() {
+    peer.RemoveClient(nullptr);
+    peer.RegisterClient(nullptr, 4, ClientKind::kBootedVm);
+    WriteOnPeer();
   }
 
   absl::Status write_status;
@@ -547,7 +552,7 @@ TEST_F(ResumedSourceTest, WriteRightAfterAVmsFirstWriteSupersedesOnlyADestinatio
     client_kind = kind;
     router.CancelClientRequests(nullptr);
     router.RemoveClient(nullptr);
-    router.AddClient(nullptr, 2);
+    router.RegisterClient(nullptr, 2, client_kind);
     StartDestinationWrite();
     scheduler.RunFor(10ms);
     WriteOnPeer();
@@ -558,13 +563,64 @@ TEST_F(ResumedSourceTest, WriteRightAfterAVmsFirstWriteSupersedesOnlyADestinatio
 TEST_F(ResumedSourceTest, FirstWriteOfABootedSourceRevokesItsDestination) {
   client_kind = ClientKind::kBootedVm;
   peer.RemoveClient(nullptr);
-  peer.AddClient(nullptr, 3);
+  peer.RegisterClient(nullptr, 3, client_kind);
   RunDestination();
   RunSource();
   EXPECT_THAT(revoked_ids, testing::AllOf(testing::Contains(2), testing::Each(2)));
 }
 
+TEST_F(ResumedSourceTest, SourceThatIsBusyAtTheHandoverRevokesItsDestinationAfterAPartition) {
+  BootSource();
+  is_partitioned = true;
+  peer.WriteZeroes({0, 512}, [](auto) {});
+  RunDestination();
+  owner.CompleteRequests();
+  RunSource();
+  EXPECT_TRUE(peer.IsReportingResume());
+  is_partitioned = false;
+  scheduler.RunFor(2s);
+  EXPECT_THAT(revoked_ids, testing::AllOf(testing::Contains(2), testing::Each(2)));
+}
+
+TEST_F(ResumedSourceTest, SourceResumesAfterAReconnect) {
+  RunDestination();
+  peer.RemoveClient(nullptr);
+  peer.RegisterClient(nullptr, 1, client_kind, /*is_reconnect=*/true);
+  RunSource();
+  EXPECT_THAT(revoked_ids, testing::Contains(2));
+}
+
+TEST_F(ResumedSourceTest, HotPlugIsNoResume) {
+  RunDestination();
+  peer.RemoveClient(nullptr);
+  peer.RegisterClient(nullptr, 1, client_kind);
+  RunSource();
+  EXPECT_THAT(revoked_ids, ElementsAre());
+}
+
+TEST_F(ResumedSourceTest, VmThatEmptiesItsQueueSparesTheDestinationOfItsSuccessor) {
+  BootSource();
+  peer.RegisterClient(this, 3, ClientKind::kBootedVm);
+  peer.WriteZeroes({0, 512}, [](auto) {});
+  RunDestination();
+  peer.RemoveClient(this);
+  owner.CompleteRequests();
+  RunSource();
+  EXPECT_THAT(revoked_ids, ElementsAre());
+}
+
 TEST_F(ResumedSourceTest, VmThatEmptiesItsQueueRevokesNobody) {
+  peer.WriteZeroes({0, 512}, [](auto) {});
+  RunDestination();
+  owner.CompleteRequests();
+  RunSource();
+  EXPECT_THAT(revoked_ids, ElementsAre());
+}
+
+TEST_F(ResumedSourceTest, VmThatEmptiesItsQueueRevokesNoBootedSuccessor) {
+  BootSource();
+  router.RemoveClient(nullptr);
+  router.RegisterClient(nullptr, 2, ClientKind::kBootedVm);
   peer.WriteZeroes({0, 512}, [](auto) {});
   RunDestination();
   owner.CompleteRequests();
@@ -585,7 +641,7 @@ TEST_F(ResumedSourceTest, DestinationRevokesNoSourceButTheNextDestination) {
   HandOver(peer);
   RunDestination();
   peer.RemoveClient(nullptr);
-  peer.AddClient(nullptr, 3);
+  peer.RegisterClient(nullptr, 3, client_kind);
   RunSource();
   EXPECT_THAT(revoked_ids, ElementsAre());
   RunDestination();
