@@ -67,7 +67,7 @@ answers, is repeated with a write-back. That is the single copy below, and it ke
 
 **Cost.** Up to 200 KB per replica without checksums. A write in flight reads as `EIO` until it is overwritten or an operator chooses, if the intent was widened and its server has forgotten the write: format 1 wrote it in place, or a checkpoint and a restart came before the next attach.
 
-**A resync still copies** every differing sector of a coarse intent. Its source is the only in-sync replica and has been serving that version, so this is the single copy again: the sector is damaged, or the target has missed a write to it. Keeping
+**A resync still copied** every differing sector of a coarse intent, until [the change below](#a-resync-of-a-replica-that-lacks-no-acknowledged-write). Its source is the only in-sync replica and has been serving that version, so this is the single copy again: the sector is damaged, or the target has missed a write to it. Keeping
 each such sector would leave every volume that took 32,768 scattered writes degraded until an operator acts.
 
 **Test.** `test_inherited_intent_keeps_the_intact_copy_beside_a_write`, `test_scattered_writes_keep_the_intact_copy_beside_a_write` and `test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica`.
@@ -83,6 +83,23 @@ each such sector would leave every volume that took 32,768 scattered writes degr
 **Fix.** If the first reply took 1 s or more, the others get at least 350 ms from then on, but no time beyond 1.9 s. Once the 2 s have passed anyway, a healthy replica gets up to 1 s.
 
 **Test.** `test_read_that_waited_for_the_attach_keeps_the_intact_copy`.
+
+## A resync of a replica that lacks no acknowledged write
+
+**Symptom.** The peer was down when the host restarted, or was ejected before the reconciliation had compared the intent. Its resync then replaced its intact sector with the damaged one.
+
+**Cause.** An exclusion turned the whole intent into work for the resync, although such a replica has every acknowledged write up to its exclusion, and the host knows each later one exactly.
+
+**Fix.** The ambiguous sectors become *deferred* in that replica's `ReplicaDifference`. The resync skips them, and the rejoin returns them to the reconciliation, which reports differences. A guest's read ends the deferral of
+the sectors that it returns, so that no later read undoes it. Nothing is deferred for a replica that a rebuilt record lists, that was being ejected, or whose intent is invalid. After the loss of the host's marks, the replica must
+also prove that it is no old copy: otherwise it could rejoin without acknowledged writes.
+
+**Cost.** Such a resync stores no progress, since a checkpoint declares a range equal. As without an exclusion, a forgotten write in flight reads as `EIO` until it is overwritten or an operator chooses.
+
+**Wrong guess.** The first test started the host on an inherited intent with the peer down, and hung. That attach waits for the peer, so an inherited intent meets this case only through a later ejection.
+
+**Test.** `test_resync_of_a_replica_that_missed_the_attach_keeps_the_intact_copy` and `test_ejection_before_the_reconciliation_keeps_the_intact_copy` returned the flipped bit before the fix.
+`test_resync_of_a_replica_that_missed_the_attach_copies_what_the_guest_has_read` and `DeferredSectorsTest` check what must still be copied.
 
 ## A single copy (a limit)
 
@@ -107,10 +124,20 @@ There, the guest wrote Y while the peer was out, or X became Y. The nodes hold t
 | Keep the stale replica for a salvage, and rebuild elsewhere | It needs a third server and a full copy. A damaged sector is then one of over 32,768 differences that look alike. |
 | Rejoin, and leave the differences as a mismatch | Every missed write would read as `EIO`, and as old data once the source is down. |
 | Answer the read without a write-back | An unacknowledged write could read as new and then as old. Ejecting the silent replica instead leads to the same resync. |
-| Leave unread ambiguous sectors out of the resync of a replica that was in sync until the attach | Not built, though possible: such a replica lacks only unacknowledged writes. Those would become mismatches, a read would still force the copy, and the simulator cannot check a resync that skips part of a format 1 intent. |
+| Remember the checksums of the sectors that were read, instead of a write-back | The host's memory does not survive its next crash, and the order of reads is promised across host crashes. That trades a fault outside the promises for one inside them. |
 | Store a checksum with each write to an unprotected extent, and copy only sectors that have one | Not built. It would tell written sectors from damaged ones after scattered writes, but not in an inherited intent, or on a disk without room for checksums. |
 
-So the copy remains, and is reported: both the write-back and such a resync emit `unverified_data_copied`. A reported mismatch has the same limit. While only one replica is in sync it returns that one's version,
+Two overwrites remain. In each, sector S is in an inexact intent and in no list of last writes, replica A holds Y, and B holds X.
+
+| Case | First history | Second history | Why the second needs the overwrite |
+| --- | --- | --- | --- |
+| The guest reads S while B is silent or excluded | X was acknowledged on both, and a bit flipped on A. | A write of Y was in flight at the host's crash, and reached only A. | The read must return Y within 2 s. B must then never return X, even after A and the host are lost, so it gets Y or stays stale for good. |
+| B was stale before the host's crash | The same, and the guest wrote only near S. | The guest wrote Y while B was stale, and it was acknowledged. | B may rejoin only with Y. |
+
+Within a row, both disks, the state file and etcd hold the same bytes, since the exact ranges were only in the memory of the crashed host, and format 1 stored nothing that depends on the data.
+One case is only treated like the second row: the host crashes again before a replica with deferred sectors has rejoined. Telling it apart would need a durable list of the sectors that the guest has read.
+
+So these copies remain, and emit `unverified_data_copied`. A reported mismatch has the same limit. While only one replica is in sync it returns that one's version,
 so an unacknowledged write in it can read as new and later as old.
 
 **Test.** `test_single_copy_serves_and_its_damage_is_exposed_when_the_peer_returns` and `test_resync_of_a_widened_intent_copies_the_missed_writes_and_is_reported`.

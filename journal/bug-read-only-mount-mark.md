@@ -23,12 +23,20 @@
 | Derive the id from the last mount that has a record | Covers the reported case. But a disk usually starts to fail under load, so its cache also holds failed journal writes, and one of those would flag every replica of the disk. |
 | Derive it from the mark block | That lags behind the acknowledged writes, so it would replace a host's exact mark with a weaker one. |
 | Store no mark of a read-only mount | Never flags an intact replica. But an attach can serve the previous owner's unacknowledged write from the cache, or copy it to a new replica. After a power loss the next read would differ. |
-| **The same, except at an attach that finds writes of its own volume in the journal** | Chosen. That attach takes the last mark with a record, as an ordinary mark, so a later mount that finds more still covers it. |
+| The same, except at an attach that finds writes of its own volume in the journal | The first fix. That attach took the last mark with a record. A power loss that dropped one unacknowledged record then flagged the last copy, even if nobody had read that write. |
+| Take that mark only when a read overlaps a replayed write | Not built. It gains seconds, since the rebuild of a read-only last copy starts at once and reads everything. |
+| Omit unproven records from the replay | Not built. Without the server's mark they may be acknowledged. |
+| **Store no mark, and treat each write that nothing proves durable as a failed write** | Chosen. |
 
 A running host needs no new mark: the disk has only writes that its mark covers, or that it still holds and sends again. The controller's mark applies to all replicas of a disk, so it never advances on a read-only mount (`is_mark_volatile`).
-The exception flags one volume, and only if journal records that were readable when it served are gone.
 
-An independent model tester tried to remove the exception by taking the mark only when a read overlaps a replayed write. That gains seconds, since the rebuild of a read-only last copy starts at once and reads everything.
-The mount cannot tell a cached record from a durable one, so the choice stays between this mark and a read that a power loss undoes.
+**The wrong guess** behind the exception was that a mount cannot tell a cached record from a durable one. Alone it cannot, but four things can: a later batch's `durable_sequence`, the mark block, the mark in the server's
+`run_directory`, and the host's mark. Either of the last two covers every acknowledged write. The server lists the writes that its three leave unproven, and the host drops those that its own mark has.
 
-**Test.** `test_power_loss_after_a_read_only_mount_spares_the_last_copy` in tests/integration/cases/test_read_only_mount.py, and `OpenStateTest`.
+The rest is what a failed write is before a restart: visible, but not durable. So the host gives their reads the server's refusal of a failed write, and the existing rules apply. A guest's read waits, a copy includes the write,
+and that copy is repeated if the source's connection ends.
+
+**Cost.** If the host and the server have both lost their marks, reads of the acknowledged writes that the mark block lacks, those of the last 50 to 500 ms, wait for the rebuild too. A server of release 2.0.1 sends no list,
+so all of its replayed writes wait.
+
+**Test.** `test_power_loss_after_a_read_only_mount_spares_the_last_copy` and `test_cached_journal_record_of_a_read_only_mount_is_no_mark` in tests/integration/cases/test_read_only_mount.py, and `OpenStateTest`.

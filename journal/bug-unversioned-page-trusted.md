@@ -28,4 +28,18 @@ version gets zeroes instead of markers, and reports no lost checksums.
 **What remains.** A page from format 2 or 3 still reports its checksums. They mislead only a replica that has been stale since before the upgrade, and only after a fault in that page.
 A misdirected page sector whose only marker values are in partly written blocks is accepted; those blocks need an unreadable page beyond the retention limit.
 
+**Two histories.** A page from format 2 or 3 has no stamp, and sector S holds X with X's checksum.
+
+| | First history | Second history |
+| --- | --- | --- |
+| Writes to S | X | X, then Y |
+| Fault | None | After the journal was reused, the disk reverts S and its page sector. |
+| This disk | X, its checksum, and the latest mark | The same: a mark counts journal records, and no other block depends on the page. |
+| The host and etcd | Marks and membership | The same |
+
+The first history must serve X, so the second does too. Only the peer differs, and only while it survives: it holds X in one and Y in the other, and both pass their checksums. So a scrub reports a mismatch, but cannot choose.
+A stamp that a conversion adds later certifies whatever the page then holds. It ends the exposure to later reverts, and cannot expose an earlier one.
+
+A page that is reverted alone is different, since the data then fails its checksum. A conversion must not give that outdated checksum a version, or a resync would take it as proof that a stale sector is current.
+
 **Test.** `Format3PageTest` and `UnversionedPageTest` in tests/unit/store/unversioned_page_test.cc.

@@ -66,6 +66,12 @@ uint64_t MakeReadOnlyMountId(const WriteMark& last_mark) {
   return MakeMountId(GetMountCount(last_mark.mount_id) + 1, hash >> 32);
 }
 
+bool IsRecordInMark(const WriteMark& mark, uint64_t mount_id, uint64_t record_sequence) {
+  if (mark.mount_id != mount_id || record_sequence > GetHighestRecord(mark)) return false;
+  const uint64_t distance = GetHighestRecord(mark) - record_sequence;
+  return distance < mark.holes.size() ? !mark.holes[distance] : GetHoleCount(mark) == mark.holes.count();
+}
+
 bool EndsWithReadOnlyMount(std::span<const WriteMark> mount_history) {
   return mount_history.size() >= 2 &&
          mount_history.back().mount_id == MakeReadOnlyMountId(mount_history[mount_history.size() - 2]);

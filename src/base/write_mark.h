@@ -48,6 +48,9 @@ uint64_t MakeReadOnlyMountId(const WriteMark& last_mark);
 // True if the last entry of `mount_history` is a read-only mount.
 bool EndsWithReadOnlyMount(std::span<const WriteMark> mount_history);
 
+// True if `mark` proves that the journal record `record_sequence` of the mount `mount_id` is durable.
+bool IsRecordInMark(const WriteMark& mark, uint64_t mount_id, uint64_t record_sequence);
+
 // The growing set of one mount's durable journal records, which complete in any order.
 class DurableRecordSet {
  public:

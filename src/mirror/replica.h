@@ -57,6 +57,12 @@ class Replica {
   std::optional<MonotonicTime> last_io_error_time() const { return last_io_error_time_; }
   // True if it is in sync, but could not store the committed record.
   bool has_failed_rejoin_record() const { return has_failed_rejoin_record_; }
+  // See OpenState::FindUnflushedRanges. Empty unless it is in sync.
+  RangeSet FindUnflushedRanges() const {
+    return IsInSync() && open_state.reply().is_read_only()
+               ? open_state.FindUnflushedRanges(expected_mark.mark())
+               : RangeSet();
+  }
   // Returns the server's name and why the replica does not answer.
   std::string DescribeUnavailability() const;
 

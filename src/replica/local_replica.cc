@@ -44,6 +44,17 @@ pb::ReplayedWrites EncodeReplayedWrites(const ReplayedWrites& replayed) {
   return message;
 }
 
+void ReportUnflushedWrites(const ReplayedWrites& replayed, std::span<const WriteMark> mount_history,
+                           const WriteMark& server_mark, pb::OpenReply& reply) {
+  if (!EndsWithReadOnlyMount(mount_history)) return;
+  ReplayedWrites unflushed;
+  for (const ReplayedWrites::Write& write : replayed.unproven_writes) {
+    if (!IsRecordInMark(server_mark, mount_history.rbegin()[1].mount_id, write.sequence))
+      unflushed.writes.push_back(write);
+  }
+  *reply.mutable_unflushed_writes() = EncodeReplayedWrites(unflushed);
+}
+
 }  // namespace
 
 LocalReplica::LocalReplica(Store& store, GenerationStore& generations, IntentListBudget& intent_list_budget,
@@ -226,8 +237,10 @@ pb::OpenReply LocalReplica::MakeOpenReply() {
   reply.set_has_unprotected_data(store_.GetUnprotectedBytes(id_) > 0);
   reply.set_last_write_sequence(store_.GetLastWriteSequence(id_));
   if (const auto sequence = store_.GetIntactWriteSequence(id_)) reply.set_intact_write_sequence(*sequence);
-  if (const std::optional<ReplayedWrites>& replayed = store_.GetReplayedWrites(id_))
+  if (const std::optional<ReplayedWrites>& replayed = store_.GetReplayedWrites(id_)) {
     *reply.mutable_replayed_writes() = EncodeReplayedWrites(*replayed);
+    ReportUnflushedWrites(*replayed, store_.GetMountHistory(), generations_.LoadMark(id_), reply);
+  }
   reply.set_has_server_mark(has_server_mark_);
   reply.set_is_written_since_mount(IsWrittenSinceMount());
   reply.set_was_in_sync(metadata_.has_last_in_sync_version() || IsInSync(metadata_.record(), id_));

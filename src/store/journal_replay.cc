@@ -79,7 +79,8 @@ absl::Status ClaimAndApplyEntry(StoreState& state, const JournalEntry& entry, bo
 
 ReplayedWrites ReplayedWrites::SelectLatestWrites(size_t max_write_count) const {
   const size_t dropped_count = writes.size() - std::min(writes.size(), max_write_count);
-  ReplayedWrites latest{base_sequence, {writes.begin() + dropped_count, writes.end()}, is_truncated};
+  ReplayedWrites latest{
+      base_sequence, {writes.begin() + dropped_count, writes.end()}, is_truncated, unproven_writes};
   for (size_t index = 0; index < dropped_count; ++index)
     latest.base_sequence = std::max(latest.base_sequence, writes[index].sequence);
   return latest;
@@ -136,6 +137,8 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     const auto replica = state.replicas.find(record.replica_number);
     const bool has_replica = replica != state.replicas.end();
     if (has_replica && record.ChangesData()) AddIntent(record, replica->second.intent);
+    if (record.ChangesData() && record.sequence > durable_sequence_)
+      replayed_writes[record.replica_number].unproven_writes.push_back({record.range, record.sequence});
     if (IsUnconfirmed(record)) {
       CountRareBranch("store.replay_torn_direct_write");
       ApplyTornWrite(state, entry, torn_data_.at(record.sequence));

@@ -55,6 +55,9 @@ struct ReplayedWrites {
   uint64_t base_sequence = 0;  // `writes` includes every stored write with a higher sequence.
   std::vector<Write> writes;
   bool is_truncated = false;  // A checkpoint has raised `base_sequence` for lack of room.
+  // The writes, torn ones too, that the last mount found without proof on the disk that they were durable.
+  // Their `sequence` is that of the journal record. No checkpoint stores this list.
+  std::vector<Write> unproven_writes{};
 
   ReplayedWrites SelectLatestWrites(size_t max_write_count) const;
 };

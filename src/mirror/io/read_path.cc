@@ -105,6 +105,10 @@ void ReadPath::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<By
     BlockSet blocks(*ranges);
     for (const ByteRange& run : context_.divergence.unreconciled_blocks().GetRuns(range)) blocks.Add(run);
     for (const PendingWrite* write : write_path_.FindOverlappingWrites(range)) blocks.Add(write->range);
+    for (const Replica* replica : context_.replicas.Select()) {
+      for (const ByteRange run : replica->FindUnflushedRanges().GetRuns(range)) blocks.Add(run);
+      if (const auto& sectors = replica->difference.deferred_sectors()) blocks.Add(sectors->GetBlocks());
+    }
     callback(blocks.GetRuns(range));
   };
   Start({.header = {.type = FrameType::kGetAllocation, .offset = range.offset, .length = range.length},
@@ -177,7 +181,7 @@ bool ReadPath::StartComparison(uint64_t read_id, PendingRead& read, Replica& fir
   const ByteRange range = read.header.range();
   if (!read.awaits_failed_writes || read.comparison ||
       (context_.replicas.GetMask(lacks_checksums) == 0 && !context_.divergence.HasMismatchIn(range) &&
-       !context_.divergence.HasAmbiguousSectorIn(range)))
+       !context_.divergence.HasAmbiguousSectorIn(range) && !context_.divergence.HasDeferredSectors()))
     return false;
   read.comparison =
       std::make_shared<ReadComparison>(range, write_path_.StartCapture(range, kAllReplicasMask));
@@ -223,7 +227,9 @@ void ReadPath::FinishComparison(uint64_t read_id) {
   const bool lacks_reply = (context_.replicas.GetInSyncMask() & ~read.comparison->GetComparedMask()) != 0;
   if (different_ranges.IsEmpty() && !(lacks_reply && context_.divergence.disputed_blocks().Overlaps(range))) {
     // The silent replica may hold an unacknowledged write, so this data needs a write-back.
-    if (lacks_reply && context_.divergence.AllowWriteBack(range))
+    const bool is_compared = (context_.replicas.GetRequiredMask() & ~read.comparison->GetComparedMask()) == 0;
+    const bool has_deferred_write_back = context_.divergence.EndDeferral(range);
+    if ((!is_compared && context_.divergence.AllowWriteBack(range)) || has_deferred_write_back)
       return Read(range, read.arrival_time, std::move(read.callback));
     return read.callback(std::move(read.data));
   }

@@ -45,6 +45,17 @@ bool WakesOnReply(const FrameHeader& request) {
          (request.type == kGetAllocation && request.IsBackground());
 }
 
+// Gives `reply` the form in which a server refuses to read a failed write.
+void RefuseUnflushedData(const Replica& replica, const FrameHeader& request, Frame& reply) {
+  const bool returns_data = request.type == FrameType::kRead || request.type == FrameType::kHash;
+  if (!returns_data || request.IncludesFailedWrites() || !IsSuccessful(reply) ||
+      !replica.FindUnflushedRanges().Overlaps(request.range()))
+    return;
+  reply.header.status = FrameStatus::kIoError;
+  reply.header.flags |= kRefusalFlag;
+  reply.payload = {};
+}
+
 }  // namespace
 
 ReplicaLink::ReplicaLink(MirrorContext& context, Replica& replica)
@@ -207,6 +218,7 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
   if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = context_.clock.GetTime();
   if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
 
+  if (replica_.open_state.reply().is_read_only()) RefuseUnflushedData(replica_, request, reply);
   if (request.type == FrameType::kProbeWrite && IsSuccessful(reply))
     replica_.health.load().RecordProbeReply(request.length, context_.clock.GetTime());
   const bool has_damage_changed = replica_.damage.RecordReply(request, reply);

@@ -298,7 +298,7 @@ void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
 }
 
 void WritePath::ExcludeReplica(Replica& replica, bool was_required) {
-  context_.divergence.HandleExclusion(was_required);
+  context_.divergence.HandleExclusion(replica, was_required);
   for (auto& [sequence, write] : pending_writes_) {
     if (((write->unanswered_mask | write->failed_mask) & replica.mask()) != 0)
       context_.divergence.RecordMissedWrite(replica, write->range);

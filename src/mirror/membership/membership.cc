@@ -244,6 +244,7 @@ void Membership::CommitRejoin() {
   context_.writes.RecordIntent();
   for (Replica* replica : context_.replicas.Select(std::exchange(rejoining_mask_, 0))) {
     SetRole(*replica, ReplicaRole::kInSync);
+    context_.divergence.HandleRejoin(*replica);
     replica->ejections.RecordRejoin(context_.clock.GetTime());
     context_.EmitEvent(MirrorEvent::Kind::kRejoined, replica,
                        fmt::format("resync copied {} bytes", replica->difference.copied_bytes()));

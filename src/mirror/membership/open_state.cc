@@ -11,14 +11,24 @@ bool OpenState::NamesCurrentMount(const MarkList& marks) const {
   return FindMark(marks, replica_id_).value_or(WriteMark{}).mount_id == mount_history_.back().mount_id;
 }
 
-// A read-only mount may have found a checkpoint or journal records that only the disk's cache holds. They
-// count only if they include writes to this replica, since a guest that reads those must not lose them.
+// A read-only mount may have found a checkpoint or journal records that only the disk's cache holds.
 WriteMark OpenState::GetOpenMark() const {
-  if (!EndsWithReadOnlyMount(mount_history_)) return mount_history_.back();
-  if (reply_.replayed_writes().writes().empty() && !reply_.replayed_writes().is_truncated()) return {};
-  const auto mark = std::find_if(mount_history_.rbegin(), mount_history_.rend(),
-                                 [](const WriteMark& last_mark) { return last_mark.sequence != 0; });
-  return mark == mount_history_.rend() ? WriteMark{} : *mark;
+  return EndsWithReadOnlyMount(mount_history_) ? WriteMark{} : mount_history_.back();
+}
+
+RangeSet OpenState::FindUnflushedRanges(const WriteMark& acknowledged_mark) const {
+  RangeSet ranges;
+  if (!EndsWithReadOnlyMount(mount_history_)) return ranges;
+  // Without that list, nothing proves that any replayed write is durable.
+  const bool is_listed = reply_.has_unflushed_writes();
+  for (const auto& write : (is_listed ? reply_.unflushed_writes() : reply_.replayed_writes()).writes()) {
+    const ByteRange range{write.offset(), write.length()};
+    if (range.length == 0 || !range.IsAligned(kSectorSize) || !range.FitsIn(kMaxVolumeSize)) continue;
+    if (!is_listed ||
+        !IsRecordInMark(acknowledged_mark, mount_history_.rbegin()[1].mount_id, write.sequence()))
+      ranges.Add(range);
+  }
+  return ranges;
 }
 
 void OpenState::RecordOpen(pb::OpenReply reply) {

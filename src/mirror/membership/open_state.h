@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/range_set.h"
 #include "base/types.h"
 #include "base/write_mark.h"
 #include "proto/data.pb.h"
@@ -24,6 +25,9 @@ class OpenState {
   // Returns the mark that covers the data that the replica had at the open, or WriteMark{} if it needs none.
   // Requires an earlier open.
   WriteMark GetOpenMark() const;
+  // Returns the writes that a read-only mount has found, and that neither its server nor `acknowledged_mark`
+  // proves durable. A power loss may undo them, so they count as failed writes.
+  RangeSet FindUnflushedRanges(const WriteMark& acknowledged_mark) const;
   // Requires an earlier open.
   bool NamesCurrentMount(const google::protobuf::RepeatedPtrField<pb::ReplicaMark>& marks) const;
 

@@ -348,6 +348,9 @@ void Recovery::DecideInSyncSet() {
   AdoptMissingMarks(highest_record);
   context_.GrowVolume(highest_record.size_bytes());
   membership_.AdoptMembers(decision.member_mask);
+  if (IsFromOwner(highest_record))
+    current_mask_ =
+        context_.replicas.GetRecordMask(highest_record) & decision.member_mask & ~unverifiable_mask_;
   for (Replica* replica : context_.replicas.Select(kept_mask_))
     replica->RecordMark(replica->open_state.GetOpenMark());
   for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
@@ -413,6 +416,12 @@ void Recovery::LoadIntentBitmaps() {
     if (!intent_.GetBlocks().IsEmpty()) context_.writes.RecordIntent();
     if (std::popcount(replicas.GetMask(&Replica::IsDifferenceKnown)) > 1)
       context_.divergence.AddIntent(unreconciled_intent_, ambiguous_intent_);
+    if (!replica->open_state.MayLackChecksums()) continue;
+    // An empty set still defers the member's own intent, if that is widened.
+    const SectorSet& deferred_sectors = ambiguous_intent_.IsEmpty() ? ambiguous_intent_ : intent_;
+    for (Replica* member :
+         replicas.Select(current_mask_ & ~kept_mask_ & ~replicas.GetMask(&Replica::IsDifferenceKnown)))
+      member->difference.DeferSectors(deferred_sectors, /*needs_verified_mount=*/!witness_record_);
   }
 }
 
@@ -516,7 +525,8 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
 
 void Recovery::CommitInSyncSet() {
   for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
-    replica->difference.ExcludeAtAttach(intent_);
+    const bool is_deferred = replica->difference.deferred_sectors() && !ambiguous_intent_.IsEmpty();
+    replica->difference.ExcludeAtAttach(is_deferred ? unreconciled_intent_ : intent_);
     for (const Replica* source : context_.replicas.Select(kept_mask_))
       replica->difference.AddSourceTrackers(source->open_state, initial_write_sequence_);
     std::string& evidence = evidence_[replica->slot_index];

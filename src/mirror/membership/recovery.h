@@ -102,9 +102,10 @@ class Recovery {
   std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
   ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
-  ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
-  std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
-  SectorSet intent_;                                    // Of every replica that has been kept.
+  ReplicaMask current_mask_ = 0;                   // Members that have received every acknowledged write.
+  ReplicaMask unresponsive_mask_ = 0;              // Dropped for not storing the record.
+  std::optional<MonotonicTime> first_fence_time_;  // Since when there are candidates.
+  SectorSet intent_;                               // Of every replica that has been kept.
   SectorSet unreconciled_intent_;   // The same without a known mismatch, which a resync must still compare.
   SectorSet ambiguous_intent_;      // Replaces that for a widened intent; see VolumeDivergence.
   uint64_t complete_sequence_ = 0;  // Of the highest record.

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "mirror/repair/progress_recorder.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 
@@ -27,6 +28,8 @@ void ReplicaDifference::SetIntentRanges(std::span<const ByteRange> ranges) {
 SectorSet ReplicaDifference::AdoptAsSource() {
   SW_CHECK(!is_known_);
   is_known_ = true;
+  deferred_sectors_.reset();
+  source_intent_ = {};
   return std::exchange(intent_, {});
 }
 
@@ -46,14 +49,48 @@ bool ReplicaDifference::AreIntentBitmapsValid(const OpenState& target) const {
                                           : IsMarkCovered(*intent_base_mark_, target.mount_history());
 }
 
-void ReplicaDifference::StartResync(const OpenState& target, ByteRange volume_range,
-                                    uint64_t last_write_sequence) {
+void ReplicaDifference::DeferSectors(const SectorSet& sectors, bool needs_verified_mount) {
+  if (!deferred_sectors_) deferred_sectors_.emplace();
+  deferred_sectors_->Add(sectors);
+  needs_verified_mount_ |= needs_verified_mount;
+}
+
+std::vector<ByteRange> ReplicaDifference::TakeDeferredRuns(ByteRange range) {
+  if (!deferred_sectors_) return {};
+  std::vector<ByteRange> runs = deferred_sectors_->GetRuns(range);
+  if (!runs.empty()) deferred_sectors_->Remove(range);
+  return runs;
+}
+
+void ReplicaDifference::AddMissedSectors(const SectorSet& sectors) {
+  if (!is_known_) return source_intent_.Add(sectors);
+  dirty_sectors_.Add(sectors);
+  dirty_blocks_.Add(sectors.GetBlocks());
+}
+
+SectorSet ReplicaDifference::TakeResyncIntent(const OpenState& target, ByteRange volume_range,
+                                              bool is_mount_verified) {
   SectorSet intent = std::exchange(source_intent_, {});
-  intent.Add(std::exchange(intent_, {}));
   if (!is_known_ && !AreIntentBitmapsValid(target)) {
     CountRareBranch("mirror.full_comparison");
     intent.Add(volume_range);
+    deferred_sectors_.reset();
   }
+  if (std::exchange(needs_verified_mount_, false) && !is_mount_verified && deferred_sectors_)
+    intent.Add(*TakeDeferredSectors());
+  const auto last_writes = DecodeRanges(target.reply().last_write_ranges());
+  if (!is_known_ && deferred_sectors_ && target.reply().has_last_write_ranges() && last_writes.ok()) {
+    deferred_sectors_->Add(std::exchange(intent_, {}));
+    for (const ByteRange range : *last_writes) intent.Add(range);
+  }
+  intent.Add(std::exchange(intent_, {}));
+  if (deferred_sectors_ && deferred_sectors_->IsEmpty()) deferred_sectors_.reset();
+  return intent;
+}
+
+void ReplicaDifference::StartResync(const OpenState& target, ByteRange volume_range,
+                                    uint64_t last_write_sequence, bool is_mount_verified) {
+  SectorSet intent = TakeResyncIntent(target, volume_range, is_mount_verified);
   BlockSet blocks = intent.GetBlocks();
   const BlockSet resynced_blocks = FindResyncedBlocks(target, std::exchange(source_trackers_, {}));
   if (!resynced_blocks.IsEmpty()) {
@@ -81,6 +118,7 @@ void ReplicaDifference::RemoveTrailingWrite() {
 void ReplicaDifference::AddDirtyRange(ByteRange range) {
   dirty_blocks_.Add(range);
   dirty_sectors_.Add(range);
+  if (deferred_sectors_) deferred_sectors_->Remove(range);
 }
 
 std::optional<ByteRange> ReplicaDifference::TakeDiscardedRun(uint64_t max_length) {

@@ -10,8 +10,8 @@ namespace sidewinder {
 
 // Where one replica may differ from the in-sync replicas.
 //
-// Invariant: if is_known(), then outside dirty_blocks() and unverified_blocks() the replica equals the
-// in-sync replicas once its outstanding writes succeed.
+// Invariant: if is_known(), then outside dirty_blocks(), unverified_blocks() and deferred_sectors() the
+// replica equals the in-sync replicas once its outstanding writes succeed.
 class ReplicaDifference {
  public:
   enum class SectorState {
@@ -31,6 +31,9 @@ class ReplicaDifference {
   const BlockSet& unverified_blocks() const { return unverified_blocks_; }  // To be compared.
   // Dirty blocks that are not copied, because the in-sync replicas differ there.
   const BlockSet& disputed_blocks() const { return disputed_blocks_; }
+  // Ambiguous sectors, as in VolumeDivergence, in which the replica lacks no acknowledged write and the guest
+  // has read nothing without it. A copy could spread damage, so they are compared after the rejoin instead.
+  const std::optional<SectorSet>& deferred_sectors() const { return deferred_sectors_; }
   // A comparison is conclusive only once the writes up to this one have completed on the source.
   uint64_t last_missed_sequence() const { return last_missed_sequence_; }
   // Acknowledged writes that are still outstanding on the replica, because it was not required for them.
@@ -62,10 +65,21 @@ class ReplicaDifference {
   // this mirror's first write.
   void AddSourceTrackers(const OpenState& source, uint64_t initial_write_sequence);
 
+  // Deferred sectors.
+
+  // With `needs_verified_mount`, they are copied after all unless the replica proves that it is no old copy.
+  void DeferSectors(const SectorSet& sectors, bool needs_verified_mount);
+  // Ends the deferral in `range`, and returns the runs that it had.
+  std::vector<ByteRange> TakeDeferredRuns(ByteRange range);
+  std::optional<SectorSet> TakeDeferredSectors() { return std::exchange(deferred_sectors_, std::nullopt); }
+  // The resync must copy `sectors`, and no other sector of their blocks.
+  void AddMissedSectors(const SectorSet& sectors);
+
   // Writes and the resync.
 
   // Makes the difference known. The replica must receive every write after `last_write_sequence`.
-  void StartResync(const OpenState& target, ByteRange volume_range, uint64_t last_write_sequence);
+  void StartResync(const OpenState& target, ByteRange volume_range, uint64_t last_write_sequence,
+                   bool is_mount_verified = false);
   void AddTrailingWrite() { ++trailing_write_count_; }
   void RemoveTrailingWrite();
   void AddDirtyRange(ByteRange range);
@@ -95,6 +109,8 @@ class ReplicaDifference {
 
  private:
   bool AreIntentBitmapsValid(const OpenState& target) const;
+  // Returns what the evidence from the attach requires the resync to compare or copy.
+  SectorSet TakeResyncIntent(const OpenState& target, ByteRange volume_range, bool is_mount_verified);
 
   const uint64_t creation_sequence_;
   bool is_known_ = false;
@@ -105,6 +121,8 @@ class ReplicaDifference {
   BlockSet unverified_blocks_;
   BlockSet disputed_blocks_;
   BlockSet discarded_blocks_;
+  std::optional<SectorSet> deferred_sectors_;
+  bool needs_verified_mount_ = false;
   uint64_t last_missed_sequence_ = 0;
   uint64_t trailing_write_count_ = 0;
   uint64_t copied_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "mirror/repair/resync.h"
 
+#include "mirror/membership/recent_write_merger.h"
+
 namespace sidewinder {
 namespace {
 
@@ -27,11 +29,17 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
       progress_recorder_(context, write_path, target) {
   const bool uses_intent =
       !target_.difference.is_known() || !target_.difference.unverified_blocks().IsEmpty();
-  if (uses_intent && target_.open_state.reply().was_in_sync() &&
+  target_.difference.StartResync(target_.open_state, context_.GetVolumeRange(),
+                                 context_.writes.last_sequence(),
+                                 IsMountVerified(target_) || target_.open_state.reply().has_server_mark());
+  if (uses_intent && !target_.difference.deferred_sectors() && target_.open_state.reply().was_in_sync() &&
       context_.replicas.GetMask(IsAmbiguousSource) != 0)
     context_.divergence.ReportUnverifiedCopy(&target_);
-  target_.difference.StartResync(target_.open_state, context_.GetVolumeRange(),
-                                 context_.writes.last_sequence());
+  // A comparison skips a discarded range without reading it.
+  for (const Replica* source : context_.replicas.Select()) {
+    for (const ByteRange range : source->FindUnflushedRanges().GetRuns())
+      context_.divergence.AddUnsettledRange(range);
+  }
   target_.RecordMark(target_.open_state.GetOpenMark());
   membership_.StartResync(target_);
 }
@@ -109,7 +117,8 @@ void Resync::TransferBlocks() {
   if (!is_admitted) return;
   if (comparison_) comparison_->StartHashing();
   copier_.StartCopies();
-  progress_recorder_.Advance();
+  // A checkpoint would tell the next owner that the deferred sectors are equal.
+  if (!target_.difference.deferred_sectors()) progress_recorder_.Advance();
 }
 
 void Resync::StartJoining() {

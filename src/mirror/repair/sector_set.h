@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "mirror/repair/block_set.h"
@@ -20,6 +21,9 @@ class SectorSet {
   BlockSet GetBlocks() const;
   // Every other block of GetBlocks() was added in parts.
   const BlockSet& whole_blocks() const { return whole_blocks_; }
+  bool IsEmpty() const {
+    return whole_blocks_.IsEmpty() && std::ranges::all_of(partial_blocks_, &BlockSet::IsEmpty);
+  }
   bool Contains(uint64_t offset) const;
   // Returns the maximal runs, clipped to `range`. Takes time for each sector of `range`.
   std::vector<ByteRange> GetRuns(ByteRange range) const;

@@ -7,6 +7,13 @@
 #include "protocol/messages.h"
 
 namespace sidewinder {
+namespace {
+
+bool HasDeferral(const Replica& replica) {
+  return replica.CanRejoin() && replica.difference.deferred_sectors();
+}
+
+}  // namespace
 
 bool VolumeDivergence::HasMismatchIn(ByteRange range) const {
   return disputed_blocks_.Overlaps(range) ||
@@ -49,6 +56,32 @@ bool VolumeDivergence::AllowWriteBack(ByteRange range) {
   ambiguous_sectors_.Remove(range);
   if (!std::exchange(has_reported_write_back_, true)) ReportUnverifiedCopy(/*target=*/nullptr);
   return true;
+}
+
+bool VolumeDivergence::HasDeferredSectors() const { return context_.replicas.GetMask(HasDeferral) != 0; }
+
+bool VolumeDivergence::EndDeferral(ByteRange range) {
+  bool needs_write_back = false;
+  for (Replica* replica : context_.replicas.Select(context_.replicas.GetMask(HasDeferral))) {
+    for (const ByteRange run : replica->difference.TakeDeferredRuns(range)) {
+      if (!std::exchange(has_reported_write_back_, true)) ReportUnverifiedCopy(/*target=*/nullptr);
+      if (replica->IsRequired() && replica->IsDifferenceKnown()) {
+        RecordFailedWrite(run);
+        needs_write_back = true;
+        continue;
+      }
+      SectorSet sectors;
+      sectors.Add(run);
+      replica->difference.AddMissedSectors(sectors);
+      context_.clock.WakeNow();
+    }
+  }
+  return needs_write_back;
+}
+
+void VolumeDivergence::HandleRejoin(Replica& replica) {
+  if (const std::optional<SectorSet> sectors = replica.difference.TakeDeferredSectors())
+    AddIntent({}, *sectors);
 }
 
 void VolumeDivergence::ReportUnverifiedCopy(const Replica* target) {
@@ -103,11 +136,18 @@ void VolumeDivergence::RecordFailedWrite(ByteRange range) {
   context_.clock.WakeNow();
 }
 
-void VolumeDivergence::HandleExclusion(bool was_required) {
+void VolumeDivergence::HandleExclusion(Replica& excluded_replica, bool was_required) {
   const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
   if (was_required) {
+    ReplicaDifference& difference = excluded_replica.difference;
+    // Two remaining replicas are compared with each other instead, and outvote the excluded one.
+    if (std::has_single_bit(required_mask) && difference.is_known() && !ambiguous_sectors_.IsEmpty())
+      difference.DeferSectors(ambiguous_sectors_, /*needs_verified_mount=*/false);
+    const bool is_exact = std::has_single_bit(required_mask) && difference.deferred_sectors();
+    if (is_exact) difference.AddMissedSectors(unreconciled_sectors_);
     // A resync target may have copied the excluded replica's version of an unreconciled block.
-    for (Replica* replica : context_.replicas.Select(~required_mask))
+    for (Replica* replica :
+         context_.replicas.Select(~required_mask & ~(is_exact ? excluded_replica.mask() : 0)))
       replica->difference.AddUnverifiedBlocks(unreconciled_blocks_);
   }
   if (std::popcount(required_mask) >= 2) return;

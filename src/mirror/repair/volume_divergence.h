@@ -9,6 +9,7 @@ namespace sidewinder {
 //
 // A sector is *ambiguous* if it has no checksum and only a widened intent names it. A difference there may be
 // damage, so no version is chosen: its block becomes *disputed*, and waits for an overwrite or an operator.
+// While one of two replicas is out of sync, its ReplicaDifference holds those sectors as deferred ones.
 class VolumeDivergence {
  public:
   explicit VolumeDivergence(MirrorContext& context) : context_(context) {}
@@ -41,6 +42,12 @@ class VolumeDivergence {
   void AddIntent(const SectorSet& sectors, const SectorSet& ambiguous_sectors);
   // Lets a write-back replace the ambiguous sectors of `range`. Returns false if that changes nothing.
   bool AllowWriteBack(ByteRange range);
+  // The guest is about to get `range` from the in-sync replicas, so each other replica must get that version
+  // of its deferred sectors. Returns true if that needs a write-back first.
+  bool EndDeferral(ByteRange range);
+  bool HasDeferredSectors() const;
+  // Call it when `replica` has become in sync.
+  void HandleRejoin(Replica& replica);
   // Emits the event for an overwrite of ambiguous sectors, by the resync of `target` or by a write-back.
   void ReportUnverifiedCopy(const Replica* target);
   // A comparison found each block of `range` to differ. Disputes those that have only ambiguous sectors.
@@ -57,8 +64,8 @@ class VolumeDivergence {
   void RecordFailedWrite(ByteRange range);
   // `replica` may lack a write to `range`, which does not wait for it.
   void RecordMissedWrite(Replica& replica, ByteRange range);
-  // Call it when a replica has become stale.
-  void HandleExclusion(bool was_required);
+  // Call it when `excluded_replica` has become stale.
+  void HandleExclusion(Replica& excluded_replica, bool was_required);
 
   // A copy of `range` included writes that its source had failed. The source completes them, unless it
   // crashes.

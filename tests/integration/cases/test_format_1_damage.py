@@ -200,6 +200,58 @@ def test_resync_of_a_widened_intent_copies_the_missed_writes_and_is_reported(vol
         check_promise(client.pread(512, 128 * KIB) == b"n" * 512, "the resync skipped a missed write")
 
 
+def rejoin_server1(cluster):
+    wait_until(lambda: cluster.get_replica_states("vol0")["server1"] == "stale", "the ejection", 60)
+    cluster.run("cluster", "start", "server1")
+    wait_until(lambda: cluster.get_replica_states("vol0")["server1"] == "in_sync", "the rejoin", 60)
+
+
+def attach_widened_intent_without_server1(cluster, uri):
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        widen_intent(client)
+        cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", "stop", "server0", "server1")
+    cluster.run("cluster", "start", "server0", "host0")
+
+
+def test_resync_of_a_replica_that_missed_the_attach_keeps_the_intact_copy(volume):
+    cluster, uri = volume
+    attach_widened_intent_without_server1(cluster, uri)
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[1024:1536], 1024)
+        assert client.pread(512, 1536) == DATA[1536:2048]
+    rejoin_server1(cluster)
+    check_intact_copy_remains(cluster, uri)
+
+
+def test_resync_of_a_replica_that_missed_the_attach_copies_what_the_guest_has_read(volume):
+    """The difference may be an unacknowledged write, so no read may undo an earlier one."""
+    cluster, uri = volume
+    attach_widened_intent_without_server1(cluster, uri)
+    with connect_nbd(uri, timeout=30) as client:
+        first_data = client.pread(512, 512)
+        client.pwrite(b"n" * 512, 0)
+        wait_for_copy_event(cluster)
+        rejoin_server1(cluster)
+        cluster.run("cluster", "kill", "server0")
+        check_promise(client.pread(512, 512) == first_data, "a later read returned the other version")
+        check_promise(client.pread(512, 0) == b"n" * 512, "the resync skipped a missed write")
+
+
+def test_ejection_before_the_reconciliation_keeps_the_intact_copy(volume_with_inherited_intent):
+    cluster, uri = volume_with_inherited_intent
+    cluster.run("fault", "freeze", "server1", "--ops", "reads")  # Prevents the comparison.
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        cluster.run("cluster", "kill", "server1")
+        client.pwrite(DATA[1024:1536], 1024)
+    rejoin_server1(cluster)
+    check_intact_copy_remains(cluster, uri)
+
+
 def test_unacknowledged_write_in_a_widened_intent_is_reconciled(volume):
     cluster, uri = volume
     cluster.run("volume", "resize", "vol0", "--size", "2G")

@@ -24,10 +24,29 @@ TEST(OpenStateTest, WritableMountGivesItsOwnMark) {
   EXPECT_EQ(GetMarkOfOpen({kWrittenMount, kEmptyMount}, /*has_replayed_write=*/true), kEmptyMount);
 }
 
-TEST(OpenStateTest, ReadOnlyMountGivesAMarkOnlyForReplayedWrites) {
+TEST(OpenStateTest, ReadOnlyMountGivesNoMark) {
   const std::vector<WriteMark> history = {kWrittenMount, kEmptyMount, kReadOnlyMount};
   EXPECT_EQ(GetMarkOfOpen(history, /*has_replayed_write=*/false), WriteMark{});
-  EXPECT_EQ(GetMarkOfOpen(history, /*has_replayed_write=*/true), kWrittenMount);
+  EXPECT_EQ(GetMarkOfOpen(history, /*has_replayed_write=*/true), WriteMark{});
+}
+
+TEST(OpenStateTest, WritesOfAReadOnlyMountAreUnflushedUnlessTheMarkHasTheirRecords) {
+  pb::OpenReply reply;
+  *reply.add_mount_history() = EncodeMark(kWrittenMount);
+  *reply.add_mount_history() = EncodeMark({MakeReadOnlyMountId(kWrittenMount), 0});
+  for (uint64_t sequence = 1; sequence <= 4; ++sequence) {
+    pb::ReplayedWrites::Write& write = *reply.mutable_unflushed_writes()->add_writes();
+    write.set_offset(sequence * kMiB);
+    write.set_length(kBlockSize);
+    write.set_sequence(sequence);
+  }
+  OpenState state(/*replica_id=*/1);
+  state.RecordOpen(reply);
+  DurableRecordSet records(/*last_sequence=*/1);
+  records.AddRecord(3);
+  EXPECT_EQ(state.FindUnflushedRanges(records.GetMark(kWrittenMount.mount_id)).GetRuns(),
+            (std::vector<ByteRange>{{2 * kMiB, kBlockSize}, {4 * kMiB, kBlockSize}}));
+  EXPECT_EQ(state.FindUnflushedRanges(records.GetMark(kEmptyMount.mount_id)).GetRuns().size(), 4);
 }
 
 }  // namespace
