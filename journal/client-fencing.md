@@ -181,3 +181,16 @@ The rest has equal histories. In each, the hosts have no contact, and VM A is on
 
 The code is coarser than this table in one respect: one reconnect, or one arrival by migration, disqualifies a busy source for as long as it runs.
 The first row's window could shrink if the controller told the owner that a destination's write has requested the handover. That is not built, and a write just before that message would stay ambiguous.
+
+## A final write in the first 700 ms of a silence
+
+A test of final writes failed once on an overloaded machine: in a partition, an unacknowledged write on the standby replaced a later, acknowledged one. Such a write may run unannounced for 700 ms after its connection
+closed, because a silent peer delays each new connection on the owner for as long. Both halves of that argument had a gap, and a test of each failed in every run before its fix.
+
+| Gap | Fix |
+| --- | --- |
+| The standby read the close late, by less than the 700 ms that count as a stall. Its interval then ended after the owner's. | The interval starts at the last timer tick but one, which is 200 to 400 ms before the close is read. |
+| A connection that arrived during a running exchange was admitted when that exchange timed out. | Each caller waits for its own 700 ms. |
+
+The first guess was that calls fail at once in a partition. Measured admissions took 0.70 s each. A network that rejects packets instead of dropping them may still do that; it is untested.
+Removing the interval would end this kind of fault, but a detach right after a disconnect would then discard final writes that run today.

@@ -137,7 +137,7 @@ void MigrationRouter::RemoveClient(ClientId client) {
   for (WaitingWrite& write : waiting_writes_) {
     if (write.client != client || write.close_time) continue;
     write.close_time = loop_.GetTime();
-    write.min_close_time = waiting_writers_.GetInputTime();
+    write.min_close_time = waiting_writers_.GetMinInputTime();
   }
   SchedulePoll();
 }

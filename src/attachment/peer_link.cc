@@ -3,7 +3,7 @@
 namespace sidewinder {
 
 void PeerLink::Synchronize(Task callback) {
-  waiting_callbacks_.push_back(std::move(callback));
+  waiting_callbacks_.push_back({loop_.GetTime() + kExchangeTimeout, std::move(callback)});
   if (!timer_.IsPending()) timer_.Start(0ns, [this] { StartExchange(); });
 }
 
@@ -15,8 +15,8 @@ pb::PeerState PeerLink::ServeExchange(const pb::PeerState& state) {
 void PeerLink::StartExchange() {
   running_callbacks_ = std::exchange(waiting_callbacks_, {});
   timer_.Start(kExchangeTimeout, [this] {
-    for (Task& callback : std::exchange(waiting_callbacks_, {}))
-      running_callbacks_.push_back(std::move(callback));
+    std::ranges::move(std::exchange(waiting_callbacks_, {}), std::back_inserter(expiring_callbacks_));
+    expiry_timer_.Start(0ns, [this] { RunExpiredCallbacks(); });
     handler_.HandleExchangeFailure(/*is_timeout=*/true);
     FinishExchange(/*is_successful=*/false);
   });
@@ -34,12 +34,23 @@ void PeerLink::StartExchange() {
       }));
 }
 
+void PeerLink::RunExpiredCallbacks() {
+  if (expiring_callbacks_.empty()) return;
+  expiry_timer_.Start(std::max<Duration>(expiring_callbacks_.front().deadline - loop_.GetTime(), 0ns),
+                      [this] {
+                        Task callback = std::move(expiring_callbacks_.front().callback);
+                        expiring_callbacks_.pop_front();
+                        RunExpiredCallbacks();
+                        callback();
+                      });
+}
+
 void PeerLink::FinishExchange(bool is_successful) {
   is_synchronized_ = is_successful;
   exchange_scope_.Reset();
   timer_.Cancel();
   if (!waiting_callbacks_.empty()) timer_.Start(0ns, [this] { StartExchange(); });
-  for (Task& callback : std::exchange(running_callbacks_, {})) callback();
+  for (Waiter& waiter : std::exchange(running_callbacks_, {})) waiter.callback();
 }
 
 pb::PeerState PeerLink::BuildState() {

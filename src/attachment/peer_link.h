@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "base/buffer.h"
@@ -36,9 +37,10 @@ class PeerLink {
   };
 
   PeerLink(EventLoop& loop, MigrationClient& client, Handler& handler)
-      : loop_(loop), client_(client), handler_(handler), timer_(loop) {}
+      : loop_(loop), client_(client), handler_(handler), timer_(loop), expiry_timer_(loop) {}
 
-  // Runs `callback` after an exchange that starts after this call, or once the peer has failed to answer.
+  // Runs `callback` after an exchange that starts after this call, or once the peer has failed to answer. A
+  // silent peer gets all of kExchangeTimeout, since it relies on that to order its writes.
   void Synchronize(Task callback = [] {});
   // Answers the peer's call.
   pb::PeerState ServeExchange(const pb::PeerState& state);
@@ -52,7 +54,13 @@ class PeerLink {
   bool IsSynchronized() const { return is_synchronized_; }
 
  private:
+  struct Waiter {
+    MonotonicTime deadline;
+    Task callback;
+  };
+
   void StartExchange();
+  void RunExpiredCallbacks();
   void FinishExchange(bool is_successful);
   pb::PeerState BuildState();
   void ApplyState(const pb::PeerState& state);
@@ -68,9 +76,11 @@ class PeerLink {
   MonotonicTime confirmed_time_;
   MonotonicTime last_start_time_;  // Of an answered exchange.
   bool is_synchronized_ = false;
-  std::vector<Task> running_callbacks_;
-  std::vector<Task> waiting_callbacks_;
-  Timer timer_;  // Pending while an exchange is due or running.
+  std::vector<Waiter> running_callbacks_;
+  std::vector<Waiter> waiting_callbacks_;
+  std::deque<Waiter> expiring_callbacks_;  // They arrived during an exchange that has timed out.
+  Timer timer_;                            // Pending while an exchange is due or running.
+  Timer expiry_timer_;
   CallbackScope exchange_scope_;
 };
 

@@ -74,7 +74,7 @@ void WaitingWriters::StoreClients() {
     stall_start_time_ = GetInputTime();
     stall_end_time_ = loop_.GetTime() + kClientStoreInterval;
   }
-  store_time_.reset();
+  previous_store_time_ = std::exchange(store_time_, std::nullopt).value_or(loop_.GetTime());
   if (clients_.empty()) return;
   store_time_ = loop_.GetTime();
   auto& stored_clients = *stored_.mutable_clients();

@@ -48,6 +48,8 @@ class WaitingWriters {
   // Returns the current time, or just after a stall of this thread in a migration, the start of that stall.
   // An NBD client may have sent what its session reads now since then.
   MonotonicTime GetInputTime() const;
+  // The same, but it also allows for a delay of this thread that is too short to count as a stall.
+  MonotonicTime GetMinInputTime() const { return std::min(GetInputTime(), previous_store_time_); }
   // Precedes each write outside a migration.
   void RecordUntrackedWrite() { untracked_write_time_ = loop_.GetTime(); }
   // During a migration, no write has arrived after the result, in an earlier daemon either.
@@ -95,6 +97,7 @@ class WaitingWriters {
   std::map<BlockDevice::ClientId, Client> clients_;
   Timer client_timer_;
   std::optional<MonotonicTime> store_time_;  // Of the last StoreClients, while it repeats.
+  MonotonicTime previous_store_time_;  // A late StoreClients can precede the input that waited meanwhile.
   MonotonicTime stall_start_time_;
   MonotonicTime stall_end_time_;                        // Includes the time to read the sockets.
   std::optional<MonotonicTime> peer_write_time_;        // Of its connected clients.

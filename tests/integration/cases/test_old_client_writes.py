@@ -79,6 +79,47 @@ def test_final_write_on_standby_precedes_later_connection_in_partition(start_clu
         check_new_data(client)
 
 
+def test_final_write_that_a_standby_reads_late_precedes_later_connection_in_partition(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host1", "host0")
+    with RawNbdClient(standby) as client:
+        cluster.run("cluster", "pause", "host1", "controller0")
+        client.send_request(client.WRITE, 0, data=OLD_DATA * 2)
+        client.send_request(client.DISCONNECT)
+    resume_timer = threading.Timer(0.4, cluster.run, ("cluster", "resume", "host1"))  # Too short for a stall.
+    resume_timer.start()
+    with RawNbdClient(owner) as client:
+        client.write_data(0, NEW_DATA)
+        cluster.run("cluster", "resume", "controller0")
+        resume_timer.join()
+        time.sleep(0.5)
+        cluster.run("cluster", "heal")
+        wait_until(lambda: client.read_data(BLOCK_SIZE) == OLD_DATA, "the rest of the write has run")
+        check_new_data(client)
+
+
+def test_final_write_on_standby_precedes_a_connection_that_joins_a_running_exchange(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    owner, standby = attach_with_standby(cluster)
+    cluster.run("cluster", "partition", "host1", "host0")
+    connect_thread = threading.Thread(target=lambda: RawNbdClient(owner).close())
+    with RawNbdClient(standby) as client:
+        cluster.run("cluster", "pause", "controller0")
+        connect_thread.start()
+        time.sleep(0.6)  # The exchange of that connection is about to time out.
+        client.send_request(client.WRITE, 0, data=OLD_DATA * 2)
+        client.send_request(client.DISCONNECT)
+    with RawNbdClient(owner) as client:
+        client.write_data(0, NEW_DATA)
+        cluster.run("cluster", "resume", "controller0")
+        connect_thread.join()
+        time.sleep(0.5)
+        cluster.run("cluster", "heal")
+        wait_until(lambda: client.read_data(BLOCK_SIZE) == OLD_DATA, "the rest of the write has run")
+        check_new_data(client)
+
+
 @pytest.mark.parametrize("paused_node", ["host1", "controller0"])
 def test_final_write_on_standby_spares_a_write_that_it_was_not_told_of(start_cluster, paused_node):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
