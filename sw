@@ -17,8 +17,8 @@ Usage: ./sw COMMAND
   build            Install missing Debian packages and build build/release/bin/sidewinder
   demo             Build, then freeze a server of a local cluster under load
   test [STAGE...]  Build, then run the stages (default: ${TEST_STAGES[*]})
-  package          Build, then make a .deb in build/release
-  optimize         Make a faster .deb in build/optimized, from a profile of a local cluster under load
+  package          Build, then make the .deb files in build/release
+  optimize         Make faster .deb files in build/optimized, from a profile of a local cluster under load
 END
 }
 
@@ -68,10 +68,11 @@ build_with_profile() {
   build_targets optimized sidewinder sidewinder-demo sidewinder-load
 }
 
-# Makes the .deb of the CMake preset $1.
-create_package() {
-  rm -f "build/$1"/sidewinder_*.deb
+# Makes the .deb files of the CMake preset $1.
+create_packages() {
+  rm -f "build/$1"/sidewinder{,-openstack}_*.deb
   cpack --config "build/$1/CPackConfig.cmake" -B "build/$1"
+  packaging/openstack/create_package.sh "build/$1/bin/sidewinder" "build/$1"
 }
 
 # Runs CTest with the arguments $2... in the build of the preset $1.
@@ -90,7 +91,7 @@ run_lint_stage() {
   list_sources -name '*.cc' -o -name '*.h' | xargs -0 -n 32 -P "$(nproc)" clang-format --dry-run --Werror
   "$PYTHON" -m flake8
   list_sources -name '*.py' -not -path './tests/*' | xargs -0 "$PYTHON" -m mypy --strict
-  shellcheck sw .ci/run packaging/debian/postinst
+  shellcheck sw .ci/run packaging/debian/postinst packaging/openstack/*.sh tests/openstack/*.sh
   promtool check rules packaging/prometheus/alerts.yml
   promtool test rules tests/prometheus/alerts_test.yml
 }
@@ -139,6 +140,15 @@ run_integration_stage() {
 
 run_isolated_stage() {
   run_pytest isolated $(((CORE_COUNT + 4) / 5))
+}
+
+run_openstack_stage() {
+  local command=(tests/openstack/run.sh) status=0
+  ((EUID == 0)) || command=(sudo "${command[@]}")
+  "${command[@]}" || status=$?
+  cp build/openstack/report.xml "$report_file"
+  cp build/openstack/tempest.xml "$REPORT_DIRECTORY"
+  return "$status"
 }
 
 # Runs clang-tidy with the options $@ on the NUL-terminated paths of its standard input.
@@ -242,11 +252,11 @@ case "$*" in
   test | test\ *) run_tests "${@:2}" ;;
   package)
     build_product
-    create_package release
+    create_packages release
     ;;
   optimize)
     build_with_profile
-    create_package optimized
+    create_packages optimized
     ;;
   help | -h | --help) print_usage ;;
   *) fail_with_usage "unknown command \"$*\"" ;;

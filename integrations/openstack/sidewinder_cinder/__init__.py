@@ -1,0 +1,1 @@
+"""The Cinder volume driver for Sidewinder. See docs/openstack.md."""

@@ -1,0 +1,128 @@
+"""Operations that bring a volume into a target state, so that each can be repeated after any failure."""
+
+import time
+from contextlib import contextmanager
+from functools import partial
+from typing import Callable, Collection, Iterator, TypeVar
+
+from cinder import exception
+from oslo_log import log
+
+from .admin_client import AdminClient, ApiError, Message
+from .volume_settings import VolumeSettings
+
+LOG = log.getLogger(__name__)
+Result = TypeVar("Result")
+
+# The controller refuses some calls while a host's daemon restarts, or until a stalled replica is ejected.
+REFUSAL_TIMEOUT_SECONDS = 5.0
+REFUSAL_RETRY_INTERVAL_SECONDS = 0.25
+
+
+def retry_refusals(operation: Callable[[], Result]) -> Result:
+    deadline = time.monotonic() + REFUSAL_TIMEOUT_SECONDS
+    while True:
+        try:
+            return operation()
+        except ApiError as error:
+            if error.code not in ("FAILED_PRECONDITION", "ABORTED") or time.monotonic() >= deadline:
+                raise
+        time.sleep(REFUSAL_RETRY_INTERVAL_SECONDS)
+
+
+@contextmanager
+def ignore_not_found() -> Iterator[None]:
+    try:
+        yield
+    except ApiError as error:
+        if error.code != "NOT_FOUND":
+            raise
+
+
+def get_endpoints(volume: Message) -> dict[str, Message]:
+    """Returns the standby and then the owner, by host name."""
+    return {endpoint.host: endpoint for endpoint in (volume.standby, volume.attachment) if endpoint.host}
+
+
+def create_volume(client: AdminClient, name: str, size_bytes: int, serial: str,
+                  settings: VolumeSettings) -> None:
+    try:
+        volume = client.call("CreateVolume", name=name, size_bytes=size_bytes, disk_serial=serial,
+                             replica_count=settings.replica_count)
+    except ApiError as error:
+        if error.code != "ALREADY_EXISTS":
+            raise
+        volume = client.call("GetVolume", name=name)
+        if (volume.size_bytes, volume.disk_serial) != (size_bytes, serial):
+            raise
+    apply_settings(client, volume, settings)
+
+
+def apply_settings(client: AdminClient, volume: Message, settings: VolumeSettings) -> None:
+    if volume.replica_count != settings.replica_count:  # First, because the cluster may lack the room.
+        client.call("SetReplicaCount", name=volume.name, replica_count=settings.replica_count)
+    limits = {"iops_limit": settings.iops_limit, "bytes_per_second_limit": settings.bytes_per_second_limit}
+    if any(getattr(volume, key) != limit for key, limit in limits.items()):
+        client.call("SetVolumeLimits", name=volume.name, **limits)
+
+
+def grow_volume(client: AdminClient, name: str, size_bytes: int) -> None:
+    """The volume may already be larger, after a growth whose reply Cinder did not get."""
+    size_bytes = max(size_bytes, client.call("GetVolume", name=name).size_bytes)
+    retry_refusals(partial(client.call, "ResizeVolume", name=name, size_bytes=size_bytes))
+
+
+def delete_volume(client: AdminClient, name: str) -> None:
+    def try_delete() -> None:
+        volume = remove_stale_attachments(client, name, expected_hosts=())
+        client.call("DeleteVolume", name=name, volume_id=volume.volume_id)
+
+    with ignore_not_found():
+        retry_refusals(try_delete)
+
+
+def attach_volume(client: AdminClient, name: str, host: str, recorded_hosts: Collection[str]) -> Message:
+    """Returns the endpoint on `host`. It is a standby if one of Cinder's `recorded_hosts` is the owner."""
+    def try_attach() -> Message:
+        volume = remove_stale_attachments(client, name, expected_hosts={host, *recorded_hosts})
+        if host not in get_endpoints(volume):
+            volume = client.call("AttachVolume", name=name, host=host, standby=bool(volume.attachment.host))
+        if host not in get_endpoints(volume):
+            raise ApiError("ABORTED", f"a concurrent request detached volume {name} from {host}")
+        if volume.state == volume.STALLED:
+            LOG.warning("The I/O of volume %s on %s waits: %s", name, host, volume.wait_reason)
+        return get_endpoints(volume)[host]
+
+    return retry_refusals(try_attach)
+
+
+def detach_volume(client: AdminClient, name: str, host: str) -> None:
+    """An empty `host` means every host. One that does not answer is fenced, as in an evacuation."""
+    with ignore_not_found():
+        try:
+            retry_refusals(partial(client.call, "DetachVolume", name=name, host=host))
+        except ApiError as error:
+            if error.code != "FAILED_PRECONDITION":
+                raise
+            LOG.warning("Fencing the host of volume %s, because %s", name, error)
+            client.call("DetachVolume", name=name, host=host, force=True)
+
+
+def remove_stale_attachments(client: AdminClient, name: str, expected_hosts: Collection[str]) -> Message:
+    """Detaches the other hosts, which an interrupted call can leave behind, and returns the volume.
+
+    Cinder has not asked for that, so it requires each to confirm that it has no client, and is never forced.
+    """
+    volume = client.call("GetVolume", name=name)
+    stale_endpoints = [endpoint for host, endpoint in get_endpoints(volume).items()
+                       if host not in expected_hosts]
+    for endpoint in stale_endpoints:
+        if not volume.refreshed:
+            raise ApiError("FAILED_PRECONDITION", f"volume {name} may be in use on {endpoint.host}; if it is "
+                                                  f"not, run `sidewinder volume detach {name} --force`")
+        if endpoint.has_client or endpoint.has_lost_client:
+            raise exception.VolumeIsBusy(f"volume {name} has a client on {endpoint.host}; stop that first")
+    for endpoint in stale_endpoints:
+        LOG.warning("Detaching volume %s from %s, where Cinder expects no attachment", name, endpoint.host)
+        client.call("DetachVolume", name=name, host=endpoint.host)
+    return client.call("GetVolume", name=name) if stale_endpoints else volume
