@@ -193,6 +193,11 @@ void SimulatedLink::ScheduleDelivery(int side) {
 
 void SimulatedLink::DeliverSegments(int side) {
   Side& target = sides_[side];
+  if (target.loop == nullptr) return;
+  // As in SocketConnection, one iteration of a server receives the rest of the current message and one batch.
+  // A client has no such limit, since the model has none for the writes that it sends meanwhile.
+  size_t remaining_size =
+      side == kServerSide ? target.receiver->GetMissingByteCount() + EventLoop::kMaxBatchSize : SIZE_MAX;
   while (target.loop != nullptr && !target.inbound.empty() && CanReach(side) &&
          target.inbound.front().arrival_time <= scheduler_.GetTime()) {
     Segment& segment = target.inbound.front();
@@ -202,9 +207,15 @@ void SimulatedLink::DeliverSegments(int side) {
           absl::UnavailableError(reset_reason_ != nullptr ? reset_reason_ : "connection closed by peer"));
     }
     if (target.is_receive_paused) return;
+    if (remaining_size == 0) {
+      segment.arrival_time = scheduler_.GetTime() + 1ns;
+      return;
+    }
     std::span<const uint8_t> bytes = std::span(segment.bytes).subspan(segment.delivered_size);
+    bytes = bytes.first(std::min(bytes.size(), remaining_size));
     if (scheduler_.random().DrawBool(network_.options_.split_probability))
       bytes = bytes.first(scheduler_.random().DrawInteger(1, bytes.size()));
+    remaining_size -= bytes.size();
     segment.delivered_size += bytes.size();
     target.inbound_size -= bytes.size();
     target.loop->ChargeTransfer(bytes.size());

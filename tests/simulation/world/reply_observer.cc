@@ -74,6 +74,7 @@ class ObservingConnection final : public Connection, private Connection::Receive
     });
     receiver_->HandleBytes(bytes);
   }
+  size_t GetMissingByteCount() const override { return receiver_->GetMissingByteCount(); }
   void HandleSendProgress() override { receiver_->HandleSendProgress(); }
   void HandleClose(absl::Status reason) override { receiver_->HandleClose(std::move(reason)); }
 
