@@ -56,6 +56,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [The saturation grid before the redesign](saturation-baseline.md)
 - [Where the time goes in the mass freeze](time-breakdown.md)
 - [A design for overload control with half the code](overload-redesign.md)
+- [Four rules for ejection](ejection-rules.md)
 - [Repairing damaged data](damage-repair.md)
 - [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)

@@ -19,12 +19,10 @@ Replica::Replica(MirrorContext& context, pb::ReplicaLocation location, int slot)
 
 // A starved server cannot report its lag. A slow device leaves its server time to answer polls.
 bool Replica::IsBacklogged() const {
-  constexpr Duration kMinSilence = 100ms;
+  constexpr Duration kMinQueueDelay = 100ms;
   const MonotonicTime current_time = context_.clock.GetTime();
-  const Duration oldest_age =
-      std::max(link.GetOldestRequestAge(CreditClass::kWrite), link.GetOldestRequestAge(CreditClass::kRead));
   return health.GetServerLag(current_time) > 0s ||
-         std::min(oldest_age, current_time - health.last_reply_time()) > kMinSilence;
+         std::max(health.GetQueueDelay(current_time), link.GetPollAge()) > kMinQueueDelay;
 }
 
 void Replica::Advance() {

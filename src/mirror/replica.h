@@ -49,7 +49,7 @@ class Replica {
   bool IsFenced() const { return link.IsFenced() && !IsRolledBack(); }
   bool IsReadable() const { return IsInSync() && IsUsable() && IsDifferenceKnown(); }
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
-  // True if guest requests wait for the server's CPU or link, and not merely for its device.
+  // True if guest requests wait for the server's CPU, scheduler or link, and not merely for its device.
   bool IsBacklogged() const;
   // True from a failed write or record on the open stream until its disk works again.
   bool is_failing_writes() const { return is_failing_writes_; }

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "mirror/detection/timing.h"
+#include "protocol/throughput_encoding.h"
 
 namespace sidewinder {
 namespace {
@@ -27,6 +28,10 @@ uint64_t GetProbeSize(const Throughput& requests) {
   return std::clamp(AlignDown(static_cast<uint64_t>(mean_size), kBlockSize), kBlockSize, kMaxDataLength);
 }
 
+Throughput GetServerRate(const Replica& replica) {
+  return DecodeThroughput(replica.health.load().report().server().delivered());
+}
+
 }  // namespace
 
 void CapacityProber::Advance() {
@@ -36,10 +41,10 @@ void CapacityProber::Advance() {
   Replica* peer = context_.replicas.Find(run_->peer_id);
   if (suspect == nullptr || peer == nullptr || !peer->IsWorking() || !suspect->IsRequired()) {
     run_.reset();
-  } else if (IsRunFinished(*suspect)) {
+  } else if (IsRunFinished(*suspect, *peer)) {
     end_time_ = context_.clock.GetTime();
-    suspect_throughput_ = suspect->health.load().sample().server_requests.current;
-    was_peer_faster_ = suspect->health.load().MayLackCapacity(end_time_);
+    suspect_throughput_ = GetServerRate(*suspect);
+    was_peer_faster_ = suspect->health.load().HasRecentlyLackedCapacity(peer->slot_index, end_time_);
     run_.reset();
   } else {
     SendProbes(*suspect, *peer);
@@ -47,29 +52,29 @@ void CapacityProber::Advance() {
 }
 
 bool CapacityProber::IsSuspect(const Replica& suspect, Duration min_delay) const {
-  const LoadSample& sample = suspect.health.load().sample();
   const Duration delay = suspect.link.GetOldestRequestAge(CreditClass::kWrite);
   // A silent server is left to the stall rule.
   const bool is_responsive =
-      context_.clock.GetTime() - suspect.health.last_write_progress_time() < delay - kLoadReportInterval;
-  return suspect.IsRequired() && sample.has_path_backlog && !sample.max_device_capacity && is_responsive &&
-         kMaxProbeThroughput.Exceeds(sample.server_requests.current.Scale(kProbeRateFactor)) &&
+      context_.clock.GetTime() - suspect.health.last_write_progress_time() < delay - kReportInterval;
+  return suspect.IsRequired() && suspect.health.load().HasPathBacklog() &&
+         suspect.health.load().report_time() > context_.clock.GetTime() - std::max(delay, kHealthyLatency) &&
+         is_responsive && kMaxProbeThroughput.Exceeds(GetServerRate(suspect).Scale(kProbeRateFactor)) &&
          delay >= min_delay;
 }
 
 // The last result stands until the suspect gets much slower, or a successful run may now lead to an ejection.
 bool CapacityProber::IsRunDue(const Replica& suspect) const {
-  if (!IsSuspect(suspect, kLoadReportAge)) return false;
+  if (!IsSuspect(suspect, kLateWriteAge)) return false;
   return context_.clock.GetTime() >= end_time_ + kProbeRepeatInterval ||
-         suspect_throughput_.Exceeds(suspect.health.load().sample().server_requests.current.Scale(2)) ||
+         suspect_throughput_.Exceeds(GetServerRate(suspect).Scale(2)) ||
          (was_peer_faster_ && IsSuspect(suspect, kHealthyLatency));
 }
 
 void CapacityProber::StartRunIfDue() {
   for (const Replica* suspect : context_.replicas.Select()) {
-    if (!suspect->health.load().sample().has_path_backlog || !IsRunDue(*suspect)) continue;
+    if (!suspect->link.HasLateWrite() || !IsRunDue(*suspect)) continue;
     for (const Replica* peer : context_.replicas.Select(~suspect->mask())) {
-      if (!peer->IsWorking() || peer->health.GetServerLag(context_.clock.GetTime()) > kMaxSurvivorLag ||
+      if (!peer->IsWorking() || peer->health.GetServerLag(context_.clock.GetTime()) > kMaxProbeLatency ||
           peer->link.GetOldestRequestAge(CreditClass::kWrite) > kMaxProbeLatency)
         continue;
       CountRareBranch("mirror.peer_capacity_probed");
@@ -80,15 +85,15 @@ void CapacityProber::StartRunIfDue() {
   }
 }
 
-bool CapacityProber::IsRunFinished(const Replica& suspect) const {
+bool CapacityProber::IsRunFinished(const Replica& suspect, const Replica& peer) const {
   const MonotonicTime current_time = context_.clock.GetTime();
   const Duration run_time = current_time - run_->start_time;
-  const LoadEvidence& load = suspect.health.load();
-  if (load.MayLackCapacity(current_time)) {
-    const Duration min_delay = run_time < kMaxGuestWait ? kLoadReportAge : kHealthyLatency;
+  const ReplicaLoad& load = suspect.health.load();
+  if (load.HasRecentlyLackedCapacity(peer.slot_index, current_time)) {
+    const Duration min_delay = run_time < kMaxGuestWait ? kLateWriteAge : kHealthyLatency;
     return suspect.link.GetOldestRequestAge(CreditClass::kWrite) < min_delay;
   }
-  const double volume_rate = load.sample().volume_writes.operations_per_second;
+  const double volume_rate = load.GetVolumeRate(current_time).operations_per_second;
   return run_time >= kProbeResultTime ||
          (run_time >= kProbeRampTime && run_->success_count < 2 * volume_rate * ToSeconds(run_time));
 }
@@ -97,15 +102,15 @@ void CapacityProber::SendProbes(const Replica& suspect, Replica& peer) {
   context_.clock.WakeAfter(kProbeSendInterval);
   if (!IsSuspect(suspect, 0s) || peer.link.GetOldestRequestAge(CreditClass::kWrite) > kMaxProbeLatency)
     return;
-  const RecentThroughput& requests = suspect.health.load().sample().server_requests;
-  const uint64_t probe_size = GetProbeSize(requests.peak);
+  const Throughput requests = GetServerRate(suspect);
+  const uint64_t probe_size = GetProbeSize(requests);
   // The window holds no more bytes than it has been shown to.
   if (const uint64_t last_size = std::exchange(run_->probe_size, probe_size); last_size < probe_size)
     run_->window = std::max(run_->window * last_size / probe_size, 1.0);
   const double min_rate = std::min(kMinSuspectThroughput.operations_per_second,
                                    kMinSuspectThroughput.bytes_per_second / probe_size);
-  const double suspect_rate = std::max(
-      {requests.current.operations_per_second, requests.current.bytes_per_second / probe_size, min_rate});
+  const double suspect_rate =
+      std::max({requests.operations_per_second, requests.bytes_per_second / probe_size, min_rate});
   const std::chrono::duration<double> interval(1 / (kProbeRateFactor * suspect_rate));
   const MonotonicTime current_time = context_.clock.GetTime();
   run_->next_send_time = std::max(run_->next_send_time, current_time - kMaxProbeLatency);

@@ -17,12 +17,15 @@ struct EjectionDecision {
     kWriteError,
     kRecordError,
     kNoProgress,
-    kRequestDeadline,
+    kHungWrite,
+    kSlowDevice,
     kLowCapacity,
     kUnavailable,
     kDataLost,
     kRetired
   };
+
+  bool IsForSlowness() const { return cause == Cause::kSlowDevice || cause == Cause::kLowCapacity; }
 
   Cause cause;
   // Storing the record starts here, so that the survivor's latency adds nothing to the guest's wait.
@@ -38,33 +41,22 @@ using DecisionList = absl::InlinedVector<EjectionDecision, 4>;
 struct BlockedWriteEvidence {
   struct Survivor {
     ReplicaMask mask = 0;
-    Duration write_service_time{};  // Of its oldest unanswered write, outside queues.
-    MonotonicTime last_late_reply_time;
+    Duration write_latency{};  // The longest of its recent and its unanswered writes.
     Duration server_lag{};
-    bool is_faster = false;        // The suspect's lack of capacity against it is confirmed.
-    bool outpaces_device = false;  // See OutpacesDevice.
-    // It has a slow write, or an unanswered one of over kMinSurvivorQueueTime.
-    bool has_queue = false;
-    // Of its last write that took over kHealthyLatency: one that is unanswered, or that it answered too long
-    // after `send_time` for that to be the end of an earlier stall.
-    MonotonicTime slow_write_time;
-    Duration slow_write_latency{};
-    Duration device_latency{};  // Zero without a current report.
+    // Since when it has shown far more capacity than the suspect.
+    MonotonicTime low_capacity_time = MonotonicTime::max();
   };
 
   MonotonicTime send_time;
-  MonotonicTime request_deadline;          // For a write that has waited in no queue.
-  MonotonicTime stall_time;                // When the suspect's lack of progress counts as a stall.
-  MonotonicTime earliest_stall_time;       // The same if its server confirms the stall from now on.
-  MonotonicTime latest_stall_time;         // The same under any lag.
-  MonotonicTime grace_end_time;            // Until when the survivors' own stall excuses the suspect's.
-  MonotonicTime queue_end_time;            // Until when the write is known to have been in a moving queue.
-  MonotonicTime overload_end_time;         // See LoadEvidence::GetOverloadEndTime.
-  std::optional<Duration> device_latency;  // From a current report, like the next.
-  Duration write_service_time{};
-  Duration server_lag{};
-  bool is_server_lagging = false;  // It has stated a lag to any volume since `send_time`.
-  bool has_write_backlog = false;  // The volume has enough writes outstanding to have caused that queue.
+  MonotonicTime request_deadline;     // For a write that has waited in no queue.
+  MonotonicTime stall_time;           // When the suspect's lack of progress counts as a stall.
+  MonotonicTime earliest_stall_time;  // The same if its server confirms the stall from now on.
+  MonotonicTime latest_stall_time;    // The same under any lag.
+  MonotonicTime grace_end_time;       // Until when the survivors' own stall postpones the suspect's.
+  MonotonicTime service_start_time;   // When the write was sent, or last known to be in a moving queue.
+  Duration server_lag{};            // The recent peak of the suspect, or of all survivors if that is higher.
+  bool is_hung = false;             // The suspect's device has completed much later writes.
+  bool has_ejection_token = false;  // See pb::OverloadReport.
   absl::InlinedVector<Survivor, 2> survivors;
 };
 

@@ -24,9 +24,11 @@ void ReplicaHealth::RecordWriteProgress(MonotonicTime progress_time, MonotonicTi
   last_write_progress_time_ = std::max(last_write_progress_time_, progress_time);
 }
 
-void ReplicaHealth::RecordObservation(Duration round_trip, MonotonicTime current_time) {
+void ReplicaHealth::RecordObservation(Duration round_trip, MonotonicTime current_time,
+                                      Duration stall_duration) {
   peak_reply_latency_.AddSample(round_trip, current_time);
   if (current_time - last_observation_time_ > kMaxObservationGap) first_observation_time_ = current_time;
+  first_observation_time_ = std::min(first_observation_time_, current_time - stall_duration);
   last_observation_time_ = current_time - round_trip;
 }
 
@@ -47,14 +49,9 @@ void ReplicaHealth::RecordReadProgress(MonotonicTime progress_time) {
 
 Duration ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime current_time) {
   if (current_time - last_read_reply_time_ > kReadSampleLifetime) read_latency_ = MovingMedian(latency);
-  const Duration service_time = std::min(latency, current_time - load_.GetQueueEndTime());
-  load_.RecordQueueTime(latency - service_time);
+  const Duration service_time = std::min(latency, current_time - load_.queue_end_time());
   peak_reply_latency_.AddSample(service_time, current_time);
-  if (service_time > kHealthyLatency) last_late_reply_time_ = current_time;
-  if (latency > kHealthyLatency) {
-    last_slow_reply_time_ = current_time;
-    last_slow_reply_latency_ = latency;
-  }
+  peak_write_latency_.AddSample(latency, current_time);
   return latency - service_time;
 }
 
@@ -87,8 +84,11 @@ MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
                std::min(kHealthyLatency + kSilentLagRoundCount * lag, kMaxLaggingSilenceTimeout));
   const MonotonicTime silent_time =
       idle_start + std::max(std::max(stall_timeout_, silence_timeout) - silent_pause_, kMinSecondTimeout);
-  const MonotonicTime confirmed_time =
-      std::max(idle_start, first_observation_time_ - kMaxObservationDelay) + stall_timeout_ + lag;
+  // Completions can be as far apart as the device's latency.
+  const Duration device_latency =
+      std::min({load_.device_time(), GetPeakWriteLatency(idle_start), kMaxStallTimeout});
+  const MonotonicTime confirmed_time = std::max(idle_start, first_observation_time_ - kMaxObservationDelay) +
+                                       std::max(stall_timeout_, device_latency) + lag;
   const bool is_confirmed = last_observation_time_ >= confirmed_time - kMaxObservationAge;
   return std::max(is_confirmed ? std::min(confirmed_time, silent_time) : silent_time,
                   std::min(file_system_progress_time_ + stall_timeout_, idle_start + kMaxFileSystemWait));

@@ -2,7 +2,7 @@
 
 #include "base/moving_median.h"
 #include "base/recent_peak.h"
-#include "mirror/detection/load_evidence.h"
+#include "mirror/detection/replica_load.h"
 #include "mirror/detection/timing.h"
 #include "mirror/mirror_config.h"
 
@@ -20,7 +20,8 @@ class ReplicaHealth {
   // The disk's write waits in a file system, which completed a write to some disk at `progress_time`.
   void RecordFileSystemProgress(MonotonicTime progress_time) { file_system_progress_time_ = progress_time; }
   // The server has just answered a poll, which makes it probe the disk, or has refused a connection.
-  void RecordObservation(Duration round_trip, MonotonicTime current_time);
+  // `stall_duration` is how long it has itself seen durable writes wait without a completion.
+  void RecordObservation(Duration round_trip, MonotonicTime current_time, Duration stall_duration = {});
   // The time that the host did not run while the server was silent. It shortens the silence timeout.
   void SetSilentPause(Duration pause) { silent_pause_ = pause; }
   // Takes the lag of every reply.
@@ -34,6 +35,10 @@ class ReplicaHealth {
   Duration RecordWriteLatency(Duration latency, MonotonicTime current_time);
   // `is_delivered` is false for an error, and for a reply that another replica's has preceded.
   void RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time);
+  // Takes the part of a read's or write's round trip that it spent outside the device.
+  void RecordQueueDelay(Duration delay, MonotonicTime current_time) {
+    queue_delay_.AddSample(delay, current_time);
+  }
   // The server's ReadLatency. A change discards the host's own, older, samples of read latency.
   void RecordDiskLatency(Duration latency);
 
@@ -52,11 +57,15 @@ class ReplicaHealth {
   }
   // The same as of the last reply, so that it ends soon after the server has recovered.
   Duration GetCurrentServerLag() const;
+  // The longest recent wait for the link, the server's CPU or its scheduler.
+  Duration GetQueueDelay(MonotonicTime time) const { return queue_delay_.GetPeak(time); }
+  // Includes time in queues.
+  Duration GetPeakWriteLatency(MonotonicTime time) const { return peak_write_latency_.GetPeak(time); }
   // Writes stand in for reads on a replica that has had none recently.
   Duration GetMedianReadLatency() const { return read_latency_.GetMedian(); }
 
-  LoadEvidence& load() { return load_; }
-  const LoadEvidence& load() const { return load_; }
+  ReplicaLoad& load() { return load_; }
+  const ReplicaLoad& load() const { return load_; }
   Duration last_read_latency() const { return last_read_latency_; }
   // The mean time between read replies while reads are outstanding.
   Duration read_interval() const { return read_interval_; }
@@ -75,11 +84,6 @@ class ReplicaHealth {
   MonotonicTime last_read_progress_time() const { return last_read_progress_time_; }
   // When the disk last came out of a stall.
   MonotonicTime resume_time() const { return resume_time_; }
-  // When a write that exceeded kHealthyLatency outside queues was last answered.
-  MonotonicTime last_late_reply_time() const { return last_late_reply_time_; }
-  // The same, queues included.
-  MonotonicTime last_slow_reply_time() const { return last_slow_reply_time_; }
-  Duration last_slow_reply_latency() const { return last_slow_reply_latency_; }
 
  private:
   const Duration stall_timeout_;
@@ -87,19 +91,18 @@ class ReplicaHealth {
   MonotonicTime last_read_progress_time_;
   MonotonicTime file_system_progress_time_;
   MonotonicTime resume_time_;
-  MonotonicTime last_late_reply_time_;
-  MonotonicTime last_slow_reply_time_;
-  Duration last_slow_reply_latency_{};
   Duration silent_pause_{};
   Duration last_read_latency_{};
   Duration read_interval_{};
   MonotonicTime answered_read_send_time_;
-  LoadEvidence load_;
+  ReplicaLoad load_;
   Duration disk_latency_{};
   MovingMedian read_latency_;
   MonotonicTime last_read_reply_time_;
   RecentPeak peak_read_latency_{2s};
   RecentPeak peak_reply_latency_{10s};
+  RecentPeak peak_write_latency_{500ms};
+  RecentPeak queue_delay_{250ms};
   RecentPeak server_lag_{2s};
   RecentPeak current_server_lag_{250ms};
   MonotonicTime last_reply_time_;

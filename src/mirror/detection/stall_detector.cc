@@ -85,47 +85,29 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
                                                     ReplicaMask survivor_mask) const {
   const MonotonicTime send_time =
       context_.attach.HasDelayed(arrival_time) ? write.submit_time : context_.GetSendTime(write.submit_time);
-  const LoadEvidence& load = replica.health.load();
-  const MonotonicTime lagging_reply_time = replica.link.GetLaggingReplyTime();
+  const ReplicaLoad& load = replica.health.load();
+  const MonotonicTime current_time = context_.clock.GetTime();
   BlockedWriteEvidence evidence{
       .send_time = send_time,
       .request_deadline = std::max(arrival_time + context_.config.request_deadline,
                                    send_time + GetMinReplyTimeout(arrival_time, send_time)),
       .stall_time = replica.health.GetStallTime(send_time),
       .earliest_stall_time = replica.health.GetEarliestStallTime(write.submit_time),
-      .latest_stall_time = replica.health.GetLatestStallTime(send_time, lagging_reply_time),
+      .latest_stall_time = replica.health.GetLatestStallTime(send_time, replica.link.GetLaggingReplyTime()),
       .grace_end_time = GetGraceEnd(survivor_mask),
-      .queue_end_time = load.GetQueueEndTime(),
-      .overload_end_time = load.GetOverloadEndTime(),
-      .server_lag = replica.health.GetServerLag(context_.clock.GetTime()),
-      .is_server_lagging = lagging_reply_time > send_time,
-      .has_write_backlog = replica.link.HasWriteBacklog()};
-  if (load.sample().IsCurrent(context_.clock.GetTime())) {
-    evidence.device_latency = load.sample().device_latency;
-    evidence.write_service_time = load.sample().write_service_time;
-  }
-  const ReplicaMask faster_mask = load.GetFasterMask(context_.clock.GetTime());
+      .service_start_time = std::max(send_time, load.queue_end_time()),
+      .server_lag = Duration::max(),
+      .is_hung = load.report().is_oldest_write_hung() && load.report_time() > send_time,
+      .has_ejection_token = load.report().has_ejection_token()};
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
-    BlockedWriteEvidence::Survivor& entry = evidence.survivors.emplace_back(BlockedWriteEvidence::Survivor{
-        survivor->mask(), survivor->link.GetWriteServiceTime(), survivor->health.last_late_reply_time(),
-        survivor->health.GetCurrentServerLag(), (faster_mask & survivor->mask()) != 0,
-        OutpacesDevice(survivor->health.load().sample(), load.sample())});
-    if (const LoadSample& sample = survivor->health.load().sample();
-        sample.IsCurrent(context_.clock.GetTime()))
-      entry.device_latency = sample.device_latency.value_or(0s);
-    if (survivor->health.last_slow_reply_time() > send_time + kHealthyPause) {
-      entry.slow_write_time = survivor->health.last_slow_reply_time();
-      entry.slow_write_latency = survivor->health.last_slow_reply_latency();
-    }
-    const Duration age = survivor->link.GetOldestRequestAge(CreditClass::kWrite);
-    if (age > kHealthyLatency) {
-      entry.slow_write_time = context_.clock.GetTime();
-      entry.slow_write_latency = std::max(entry.slow_write_latency, age);
-    }
-    entry.has_queue = entry.slow_write_latency > 0s || age > kMinSurvivorQueueTime;
-    // The volume's own backlog explains the survivor's latency, and says nothing about hidden queues.
-    if (evidence.has_write_backlog || survivor->link.HasWriteBacklog()) entry.slow_write_latency = 0s;
+    evidence.server_lag = std::min(evidence.server_lag, survivor->health.GetServerLag(current_time));
+    evidence.survivors.push_back({survivor->mask(),
+                                  std::max(survivor->health.GetPeakWriteLatency(current_time),
+                                           survivor->link.GetOldestRequestAge(CreditClass::kWrite)),
+                                  survivor->health.GetCurrentServerLag(),
+                                  load.GetLowCapacityTime(survivor->slot_index)});
   }
+  evidence.server_lag = std::max(evidence.server_lag, replica.health.GetServerLag(current_time));
   return evidence;
 }
 
@@ -188,10 +170,12 @@ std::string StallDetector::DescribeDecision(const Replica& replica, const Ejecti
           "no disk progress for {} ms{}; a write waited {} ms that {} stored",
           get_age(replica.health.GetEarliestStallTime(write->submit_time) - context_.config.stall_timeout),
           replica.link.IsOpen() ? "" : " and no connection", get_age(write->submit_time), survivor);
-    case Cause::kRequestDeadline:
+    case Cause::kHungWrite:
+    case Cause::kSlowDevice:
       return fmt::format(
-          "the disk makes progress, but a write waited {} ms outside any queue while {} kept up",
-          get_age(std::max(write->submit_time, replica.health.load().GetQueueEndTime())), survivor);
+          "the disk makes progress, but a write waited {} ms outside any queue while {}",
+          get_age(std::max(write->submit_time, replica.health.load().queue_end_time())),
+          decision.cause == Cause::kHungWrite ? "later writes completed" : survivor + " kept up");
     case Cause::kLowCapacity:
       return fmt::format(
           "the disk makes progress, but a write waited {} ms and {} has over four times the capacity",

@@ -3,7 +3,7 @@
 #include "base/throughput_meter.h"
 #include "base/time.h"
 
-// How the 2 s that a guest may wait are spent. Time in a queue is outside this budget; see load_evidence.h.
+// How the 2 s that a guest may wait are spent. Time in a queue is outside this budget; see replica_load.h.
 namespace sidewinder {
 
 inline constexpr Duration kMaxGuestWait = 2s;
@@ -38,12 +38,10 @@ static_assert(kHealthyLatency + kMinSecondTimeout + kMinRecordReserve <= kMaxPla
 inline constexpr Duration kDefaultRequestDeadline = 1700ms;
 inline constexpr Duration kDeadlinePrepareLead = kHealthyDiskLatency;
 static_assert(kHealthyLatency < kDefaultRequestDeadline && kDefaultRequestDeadline <= kMaxPlannedWait);
-// Only queue time beyond this postpones the deadline, so a short queue costs the guest nothing.
-inline constexpr Duration kQueueAllowance = 200ms;
-static_assert(kDefaultRequestDeadline - kQueueAllowance > kHealthyLatency + kHealthyPause);
-
-// A survivor with an unanswered write of this age is delayed too, by more than a burst or a pause.
-inline constexpr Duration kMinSurvivorQueueTime = 2 * kHealthyPause;
+// A write that leaves a queue gets this long, as on a healthy replica that also pauses.
+inline constexpr Duration kMaxServiceTime = kHealthyLatency + kHealthyPause;
+// A healthy replica has at least half of its peer's capacity, and so about twice its latency.
+inline constexpr int kSlowLatencyFactor = 3;
 
 // A server that is short of CPU time handles each event late by its lag. A write and the report that explains
 // it take several such rounds, and one round can be twice as late as any before it.
@@ -57,28 +55,16 @@ inline constexpr Duration kMaxHealthyLag = kHealthyLatency / 2;
 // volumes and has yet to confirm it.
 inline constexpr Duration kMaxStallDetectionTime = kDefaultRequestDeadline;
 static_assert(kMaxSilenceTimeout <= kMaxStallDetectionTime && kMaxStallTimeout <= kMaxStallDetectionTime);
-// A replica whose server lags more than this has no capacity to spare.
-inline constexpr Duration kMaxSurvivorLag = 60ms;
 
-// A write of this age makes the host ask all replicas for load reports.
-inline constexpr Duration kLoadReportAge = 450ms;
-inline constexpr Duration kLoadReportInterval = 100ms;
-inline constexpr Duration kMaxReportGap = kLoadReportInterval + kMinSecondTimeout;
-inline constexpr Duration kLoadSampleLifetime = 4 * kLoadReportInterval;
-// An overload or a lack of capacity must last this long, which a healthy pause and the burst after it do not.
+// A write of this age makes the host ask all replicas for reports.
+inline constexpr Duration kLateWriteAge = 450ms;
+inline constexpr Duration kReportInterval = 100ms;
+inline constexpr Duration kMaxReportInterval = 4 * kReportInterval;
+inline constexpr Duration kReportLifetime = kMaxGuestWait;
+// A lack of capacity must last this long, which a healthy pause and the burst after it do not.
 inline constexpr Duration kCapacityConfirmation = 500ms;
 static_assert(kCapacityConfirmation > kHealthyPause + RateHistory::kInterval);
-// A confirmed lack of capacity ejects this long before the request deadline, once no healthy replica would
-// take as long. That leaves time to complete the backlog of all volumes that eject together.
-inline constexpr Duration kCapacityDeadlineLead = kDefaultRequestDeadline - kHealthyLatency - kHealthyPause;
-// A survivor with a queue of its own may yet turn out to be as slow.
-inline constexpr Duration kMinCapacityDeadlineLead = 100ms;
-// A lagging server delivers in bursts, so its link or CPU gets as long as the request deadline allows.
-inline constexpr Duration kMaxCapacityConfirmation = 800ms;
-static_assert(kLoadReportAge + 3 * kLoadReportInterval + kMaxCapacityConfirmation < kDefaultRequestDeadline);
 // The slow replica's report, the peer's capacity probe and its report, and the confirmation.
-static_assert(RateHistory::kCurrentPeriod + RateHistory::kInterval + 3 * kLoadReportInterval + kHealthyPause +
-                  kCapacityConfirmation <
-              kDefaultRequestDeadline);
+static_assert(kLateWriteAge + 3 * kReportInterval + kCapacityConfirmation < kMaxServiceTime);
 
 }  // namespace sidewinder

@@ -342,6 +342,8 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
   if (!IsDisconnected(reply)) {
     // An error counts as a slow read, which steers later reads to the other replica.
     const MonotonicTime current_time = context_.clock.GetTime();
+    if (const auto account = GetTimeAccount(reply.header))
+      replica.health.RecordQueueDelay(current_time - attempt.send_time - account->device_time, current_time);
     replica.health.RecordReadLatency(IsSuccessful(reply) ? current_time - attempt.send_time : kHealthyLatency,
                                      is_awaited && IsSuccessful(reply), current_time);
   }

@@ -105,6 +105,12 @@ bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_m
   bool is_queued = false;
   for (const Replica* replica : context_.replicas.Select(outstanding_mask)) {
     const ReplicaHealth& health = replica->health;
+    // The read is in a moving queue, such as that of the volume's writes, and would meet one at the target
+    // too.
+    if (current_time - send_time <
+        std::min(2 * health.GetQueueDelay(current_time),
+                 kQueueImbalanceFactor * target.health.GetQueueDelay(current_time)))
+      return false;
     progress_time = std::max(progress_time, health.last_read_progress_time());
     is_queued |= current_time - health.last_read_reply_time() < kMaxHedgeDelay &&
                  health.answered_read_send_time() - send_time < kMaxHedgeDelay;

@@ -9,8 +9,11 @@
 namespace sidewinder {
 namespace {
 
-// Progress that is this recent needs no poll, so a slow disk or network gets few.
-constexpr Duration kProgressLifetime = 100ms;
+// A request that has seen no progress is polled for this long before its ejection would be prepared.
+constexpr Duration kFirstPollLead = 75ms;
+constexpr Duration kMaxPollInterval = 200ms;
+// Of polls during an open, and while a record is outstanding.
+constexpr Duration kRecordPollInterval = 100ms;
 // Polls that only check that the server is reachable.
 constexpr Duration kLivenessPollInterval = 1s;
 // A server that lost power after receiving a request resets the connection only when it gets more bytes.
@@ -140,7 +143,6 @@ void ReplicaLink::Disconnect(absl::Status reason) {
   last_error_ = std::move(reason);
   is_open_pending_ = false;
   is_polling_ = false;
-  replica_.health.load().RecordDisconnect();
   replica_.health.RecordDiskLatency(Duration::zero());
   for (auto* channel : {&stream_channel_, &control_channel_})
     std::exchange(*channel, nullptr)->FailRequests();
@@ -219,8 +221,10 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
   if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
 
   if (replica_.open_state.reply().is_read_only()) RefuseUnflushedData(replica_, request, reply);
-  if (request.type == FrameType::kProbeWrite && IsSuccessful(reply))
-    replica_.health.load().RecordProbeReply(request.length, context_.clock.GetTime());
+  if (request.type == FrameType::kProbeWrite && IsSuccessful(reply)) {
+    probe_reply_time_ = context_.clock.GetTime();
+    replica_.health.load().RecordStoredWrite(request.length, probe_reply_time_);
+  }
   const bool has_damage_changed = replica_.damage.RecordReply(request, reply);
   if (has_damage_changed || WakesOnReply(request)) context_.clock.WakeNow();
   if (EndsStream(reply.header.status)) {
@@ -230,7 +234,7 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
   } else if (IsSuccessful(reply) && reply.header.mark.mount_id != 0) {
     // A read's mark matters too: it can return a failed write that the server has stored since.
     if (!EndsWithReadOnlyMount(replica_.open_state.mount_history())) replica_.RecordMark(reply.header.mark);
-    RecordProgress(request, reply.header.mark);
+    RecordProgress(request, reply.header);
   }
   if (!IsSuccessful(reply)) context_.clock.WakeAfter(kOverdueAge);
   const auto needs_supervision = [](const Replica& replica) {
@@ -249,14 +253,19 @@ void ReplicaLink::RecordServerLag(const FrameHeader& request, Duration stated_la
       current_time);
 }
 
-void ReplicaLink::RecordProgress(const FrameHeader& request, const WriteMark& mark) {
+void ReplicaLink::RecordProgress(const FrameHeader& request, const FrameHeader& reply) {
   const MonotonicTime current_time = context_.clock.GetTime();
-  if (request.type == FrameType::kRead || request.type == FrameType::kWrite)
-    replica_.health.load().RecordReply(request.length, request.IsWrite(), current_time);
+  if (request.type == FrameType::kRead || request.IsWrite()) last_data_reply_time_ = current_time;
   if (request.type == FrameType::kRead) return replica_.health.RecordReadProgress(current_time);
+  ReplicaLoad& load = replica_.health.load();
+  if (request.type == FrameType::kWrite) load.RecordStoredWrite(request.length, current_time);
+  if (const uint64_t oldest_sequence = stream_channel_->GetOldestWriteSequence();
+      GetCreditClass(request) == CreditClass::kWrite &&
+      (oldest_sequence == 0 || request.sequence < oldest_sequence))
+    load.RecordOldestWriteReply(GetTimeAccount(reply), current_time);
   // A server may answer without disk I/O, so only a later mark is progress.
-  if (!mark.IsLaterThan(progress_mark_)) return;
-  progress_mark_ = mark;
+  if (!reply.mark.IsLaterThan(progress_mark_)) return;
+  progress_mark_ = reply.mark;
   replica_.health.RecordWriteProgress(current_time, write_wait_start_);
 }
 
@@ -275,33 +284,53 @@ MonotonicTime ReplicaLink::GetWaitStart() const {
                    stream_channel_->GetOldestSendTime(CreditClass::kControl)});
 }
 
-MonotonicTime ReplicaLink::GetOverdueTime() const {
-  const auto get_time = [](MonotonicTime wait_start, MonotonicTime progress_time) {
-    return wait_start == MonotonicTime::max()
-               ? wait_start
-               : std::max(wait_start + kOverdueAge, progress_time + kProgressLifetime);
-  };
+// A disk that completes requests needs no poll. Otherwise polls are most frequent around the stall time.
+MonotonicTime ReplicaLink::GetStallPollTime() const {
   const ReplicaHealth& health = replica_.health;
-  return std::min(
-      get_time(GetWriteWaitStart(), health.last_write_progress_time()),
-      get_time(stream_channel_->GetOldestSendTime(CreditClass::kRead), health.last_read_progress_time()));
+  const MonotonicTime idle_start = std::min(
+      std::max(GetWriteWaitStart(), health.last_write_progress_time()),
+      std::max(stream_channel_->GetOldestSendTime(CreditClass::kRead), health.last_read_progress_time()));
+  const Duration min_interval = context_.config.poll_interval;
+  // A poll also asks for the state of a pending open.
+  if (!is_open_) {
+    return std::max({transition_time_ + kOverdueAge, health.last_write_progress_time() + kRecordPollInterval,
+                     poll_send_time_ + min_interval});
+  }
+  const MonotonicTime stall_time = idle_start + context_.config.stall_timeout;
+  const Duration interval = std::min(std::chrono::abs(stall_time - poll_send_time_) / 2, kMaxPollInterval);
+  return std::max(stall_time - kStallPrepareLead - kFirstPollLead,
+                  poll_send_time_ + std::max(interval, min_interval));
+}
+
+// The longer the queue, the less a quick decision saves, so a backlog gets fewer reports.
+std::optional<Duration> ReplicaLink::GetReportInterval() const {
+  const bool is_probed = context_.clock.GetTime() < probe_reply_time_ + kReportInterval;
+  std::optional<Duration> interval;
+  for (const Replica* replica : context_.replicas.Select()) {
+    if (!is_open_ || !replica->link.HasLateWrite()) continue;
+    const Duration age = replica->link.GetOldestRequestAge(CreditClass::kWrite);
+    const bool is_compared =
+        replica->health.load().HasRecentlyLackedCapacity(replica_.slot_index, context_.clock.GetTime());
+    interval =
+        std::min(interval.value_or(kMaxReportInterval), is_compared || is_probed ? kReportInterval : age / 4);
+  }
+  return interval;
 }
 
 void ReplicaLink::PollProgress() {
-  const MonotonicTime foreground_start = GetForegroundWaitStart();
   const MonotonicTime wait_start = GetWaitStart();
   MonotonicTime poll_time = wait_start == MonotonicTime::max()
                                 ? wait_start
                                 : std::max(wait_start, poll_send_time_) + kLivenessPollInterval;
-  if (foreground_start != MonotonicTime::max() && context_.observer.IsAwaited(replica_)) {
-    poll_time = std::max(GetOverdueTime(), poll_send_time_ + context_.config.poll_interval);
+  if (GetForegroundWaitStart() != MonotonicTime::max() && context_.observer.IsAwaited(replica_)) {
+    poll_time = GetStallPollTime();
     // Frequent wake-ups also let the clock notice a pause of the host.
     context_.clock.WakeAfter(kOverdueAge);
   }
-  const bool requests_load = NeedsLoadReport();
-  if (requests_load) {
+  const std::optional<Duration> report_interval = GetReportInterval();
+  if (report_interval) {
     const bool starts_probe = !has_requested_capacity_ && FindSaturatedPeer() != nullptr;
-    poll_time = std::min(poll_time, poll_send_time_ + (starts_probe ? 0s : kLoadReportInterval));
+    poll_time = std::min(poll_time, report_poll_time_ + (starts_probe ? 0s : *report_interval));
   }
   // The lag of the last reply postpones the ejection of a disconnected peer, so it must stay current.
   const auto is_disconnected = [](const Replica& replica) {
@@ -309,45 +338,44 @@ void ReplicaLink::PollProgress() {
   };
   if (is_open_ && replica_.health.GetCurrentServerLag() > 0s &&
       context_.replicas.GetMask(is_disconnected) != 0)
-    poll_time = std::min(poll_time, poll_send_time_ + kLoadReportInterval);
+    poll_time = std::min(poll_time, poll_send_time_ + kReportInterval);
   // The stream's progress says nothing about the connection that carries the record.
   if (outstanding_record_count_ > 0)
-    poll_time = std::min(poll_time, std::max(record_send_time_, poll_send_time_) + kProgressLifetime);
+    poll_time = std::min(poll_time, std::max(record_send_time_, poll_send_time_) + kRecordPollInterval);
   if (GetStreamProofTime() > poll_send_time_) poll_time = std::min(poll_time, GetStreamProofTime());
-  if (!is_polling_ && context_.clock.CheckDeadline(poll_time)) SendPoll(requests_load);
+  if (!is_polling_ && context_.clock.CheckDeadline(poll_time)) SendPoll(report_interval.has_value());
 }
 
-bool ReplicaLink::NeedsLoadReport() const {
-  return is_open_ &&
-         context_.replicas.GetMask([](const Replica& replica) { return replica.link.HasLateWrite(); }) != 0;
-}
-
-const LoadSample* ReplicaLink::FindSaturatedPeer() const {
+const pb::OverloadReport* ReplicaLink::FindSaturatedPeer() const {
   for (const Replica* peer :
        context_.replicas.Select(~replica_.mask() & context_.replicas.GetRequiredMask())) {
-    const LoadSample& sample = peer->health.load().sample();
-    if (sample.max_device_capacity && peer->link.HasLateWrite()) return &sample;
+    const pb::OverloadReport& report = peer->health.load().report();
+    if (report.disk().has_backlog() && peer->link.HasLateWrite()) return &report;
   }
   return nullptr;
 }
 
-bool ReplicaLink::HasLateWrite() const { return GetOldestRequestAge(CreditClass::kWrite) >= kLoadReportAge; }
+bool ReplicaLink::HasLateWrite() const { return GetOldestRequestAge(CreditClass::kWrite) >= kLateWriteAge; }
 
-void ReplicaLink::SendPoll(bool requests_load) {
+void ReplicaLink::SendPoll(bool requests_report) {
   is_polling_ = true;
   poll_send_time_ = context_.clock.GetTime();
   pause_before_silence_ = context_.clock.GetTotalPause();
   pb::ProgressRequest request;
   request.set_skips_write_probe(!IsWriteAwaited());
-  request.set_requests_load(requests_load);
+  if (requests_report) request.set_reported_replica_id(replica_.id());
   // A pending open fences earlier generations for good, but not earlier incarnations.
   if (!IsFenced() && !context_.attach.is_serving() && stream_.fence().incarnation() == 1)
     *request.mutable_opening_stream() = stream_;
-  const LoadSample* saturated_peer = FindSaturatedPeer();
+  const pb::OverloadReport* saturated_peer = FindSaturatedPeer();
+  if (requests_report) report_poll_time_ = poll_send_time_;
   has_requested_capacity_ = saturated_peer != nullptr;
   if (saturated_peer != nullptr) {
-    *request.mutable_required_capacity() = EncodeThroughput(*GetRequiredPeerCapacity(*saturated_peer));
-    *request.mutable_required_share() = EncodeThroughput(saturated_peer->device_share.Scale(kCapacityFactor));
+    const auto scale = [](const pb::ResourceLoad& load) {
+      return EncodeThroughput(DecodeThroughput(load.delivered()).Scale(kCapacityFactor));
+    };
+    *request.mutable_required_capacity() = scale(saturated_peer->all_disks());
+    *request.mutable_required_share() = scale(saturated_peer->disk());
   }
   request.set_skips_read_probe(stream_channel_->GetOldestSendTime(CreditClass::kRead) ==
                                    MonotonicTime::max() &&
@@ -364,18 +392,15 @@ void ReplicaLink::RecordSilentPause() {
     replica_.health.SetSilentPause(clock.GetTotalPause() - pause_before_silence_);
 }
 
-// The reply to a ping shows that late writes have reached the server.
 void ReplicaLink::PingStream() {
   const MonotonicTime silence_start = GetStreamSilenceStart();
   MonotonicTime ping_time =
       GetControlProofTime() > ping_send_time_ ? GetControlProofTime() : MonotonicTime::max();
-  if (outstanding_ping_count_ == 0 && HasLateWrite()) {
-    ping_time = ping_send_time_ + kLoadReportInterval;
-  } else if (const MonotonicTime wait_start = GetWaitStart(); wait_start != MonotonicTime::max()) {
+  if (const MonotonicTime wait_start = GetWaitStart(); wait_start != MonotonicTime::max()) {
     ping_time = std::min(ping_time,
                          std::max({wait_start, last_stream_activity_time_, ping_send_time_}) + kPingInterval);
     if (silence_start != MonotonicTime::max() && ping_send_time_ <= silence_start)
-      ping_time = std::min(ping_time, silence_start + kLoadReportAge);
+      ping_time = std::min(ping_time, silence_start + kLateWriteAge);
   }
   if (!context_.clock.CheckDeadline(ping_time)) return;
   ping_send_time_ = context_.clock.GetTime();
@@ -392,7 +417,6 @@ void ReplicaLink::PingStream() {
                           ping_wait_start_ = context_.clock.GetTime();
                           silence_detector_.RecordRoundTrip(ping_wait_start_ - send_time, ping_wait_start_);
                           context_.clock.WakeAt(GetControlProofTime());
-                          if (IsSuccessful(reply)) replica_.health.load().RecordReceipt(send_time);
                         });
   context_.clock.WakeAfter(kPingInterval);
   context_.clock.WakeAt(GetStreamProofTime());
@@ -431,38 +455,28 @@ void ReplicaLink::HandleProgressReply(const Frame& reply) {
   if (progress.has_file_system_idle_microseconds())
     replica_.health.RecordFileSystemProgress(current_time -
                                              ConvertMicroseconds(progress.file_system_idle_microseconds()));
-  replica_.health.RecordObservation(current_time - poll_send_time_, current_time);
+  replica_.health.RecordObservation(current_time - poll_send_time_, current_time,
+                                    ConvertMicroseconds(progress.write_stall_microseconds()));
   if (!first_poll_reply_time_) first_poll_reply_time_ = current_time;
   if (progress.has_pending_open() && !IsFenced()) {
     CountRareBranch("mirror.open_pending");
     is_open_pending_ = replica_.AcceptOpenReply(progress.pending_open());
   }
-  if (progress.has_load()) RecordLoadReport(progress.load());
+  if (progress.has_overload()) RecordReport(progress.overload());
 }
 
-void ReplicaLink::RecordLoadReport(const pb::LoadReport& report) {
-  LoadSample sample{.time = context_.clock.GetTime(),
-                    .server_lag = replica_.health.GetServerLag(context_.clock.GetTime()),
-                    .write_service_time = ConvertMicroseconds(report.write_service_microseconds()),
-                    .min_device_capacity = DecodeThroughput(report.min_device_capacity()),
-                    .device_share = DecodeThroughput(report.device_share()),
-                    .server_devices = DecodeThroughput(report.server_devices()),
-                    .server_writes = DecodeRecentThroughput(report.server_writes()),
-                    .server_requests = DecodeRecentThroughput(report.server_requests())};
-  if (report.has_max_device_capacity())
-    sample.max_device_capacity = DecodeThroughput(report.max_device_capacity());
-  if (report.has_device_latency_microseconds())
-    sample.device_latency = ConvertMicroseconds(report.device_latency_microseconds());
-  replica_.health.load().RecordSample(sample);
-  for (Replica* replica : context_.replicas.Select())
-    replica->health.load().RecordHostMeasurements(replica->link.GetWriteWaitStart(), sample.time);
+void ReplicaLink::RecordReport(const pb::OverloadReport& report) {
+  const MonotonicTime current_time = context_.clock.GetTime();
+  replica_.health.load().RecordReport(report, stream_channel_->GetOldestWriteSequence(),
+                                      last_data_reply_time_, poll_send_time_, current_time);
   for (Replica* suspect : context_.replicas.Select()) {
-    LoadEvidence& load = suspect->health.load();
-    const ReplicaMask faster_mask = context_.replicas.GetMask([&](const Replica& peer) {
-      return &peer != suspect && peer.IsInSync() && peer.health.load().sample().IsCurrent(sample.time) &&
-             LacksCapacity(load.sample(), peer.health.load().sample());
-    });
-    load.RecordComparison(faster_mask, sample.time);
+    ReplicaLoad& load = suspect->health.load();
+    for (const Replica* peer : context_.replicas.Select(~suspect->mask())) {
+      load.RecordComparison(peer->slot_index,
+                            suspect->link.HasLateWrite() && peer->IsInSync() &&
+                                load.LacksCapacity(peer->health.load(), current_time),
+                            current_time);
+    }
   }
 }
 
@@ -548,14 +562,13 @@ MonotonicTime ReplicaLink::GetLaggingReplyTime() const {
                                    : MonotonicTime{};
 }
 
-bool ReplicaLink::HasWriteBacklog() const {
-  constexpr uint64_t kMinBacklogBytes = 2 * kMiB;
-  return stream_channel_ && stream_channel_->credits().GetUsedBytes(CreditClass::kWrite) >= kMinBacklogBytes;
+Duration ReplicaLink::GetPollAge() const {
+  return is_open_ && is_polling_ ? context_.clock.GetTime() - poll_send_time_ : 0s;
 }
 
 Duration ReplicaLink::GetWriteServiceTime() const {
   return std::min(GetOldestRequestAge(CreditClass::kWrite),
-                  context_.clock.GetTime() - replica_.health.load().GetQueueEndTime());
+                  context_.clock.GetTime() - replica_.health.load().queue_end_time());
 }
 
 Duration ReplicaLink::GetOldestRequestAge(CreditClass credit_class) const {

@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "mirror/detection/lagging_servers.h"
-#include "mirror/detection/load_evidence.h"
 #include "mirror/detection/replica_health.h"
 #include "mirror/detection/silent_connection_detector.h"
 #include "mirror/io/request_channel.h"
@@ -50,12 +49,14 @@ class ReplicaLink final : private RequestChannel::Owner {
   bool IsWriteAwaited() const { return GetWriteWaitStart() != MonotonicTime::max(); }
   // Returns zero if no request of the class is outstanding.
   Duration GetOldestRequestAge(CreditClass credit_class) const;
+  // Returns zero unless the stream is open and a poll is outstanding.
+  Duration GetPollAge() const;
   // The age of the oldest write, without its time in queues.
   Duration GetWriteServiceTime() const;
   // See LaggingServers. Returns a time of the mirror's clock.
   MonotonicTime GetLaggingReplyTime() const;
-  // True if the unanswered writes are several times what a connection holds.
-  bool HasWriteBacklog() const;
+  // True if a write is at least kLateWriteAge old.
+  bool HasLateWrite() const;
   int CountRequests(CreditClass credit_class) const {
     return stream_channel_ ? stream_channel_->CountSentRequests(credit_class) : 0;
   }
@@ -73,16 +74,16 @@ class ReplicaLink final : private RequestChannel::Owner {
   }
   void Connect();
   void HandleOpenReply(const Frame& reply);
-  // Returns when a foreground request is overdue on a disk that has shown no recent progress.
-  MonotonicTime GetOverdueTime() const;
+  // Returns when to poll for a read, a write, a record or an open. Requires that one is unanswered.
+  MonotonicTime GetStallPollTime() const;
   void RecordHandshakeProgress();
   void PollProgress();
-  void SendPoll(bool requests_load);
-  bool HasLateWrite() const;
-  bool NeedsLoadReport() const;
-  // Returns the sample of a peer whose saturated device delays a guest's write, or null.
-  const LoadSample* FindSaturatedPeer() const;
-  void RecordLoadReport(const pb::LoadReport& report);
+  void SendPoll(bool requests_report);
+  // Returns nothing unless a replica has a late write.
+  std::optional<Duration> GetReportInterval() const;
+  // Returns the report of a peer whose saturated disk delays a guest's write, or null.
+  const pb::OverloadReport* FindSaturatedPeer() const;
+  void RecordReport(const pb::OverloadReport& report);
   void RecordSilentPause();
   void PingStream();
   // Returns since when the stream connection owes a reply and has sent none, or MonotonicTime::max().
@@ -97,7 +98,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   void HandleReadLatencyReply(const Frame& reply);
   void HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) override;
   void RecordServerLag(const FrameHeader& request, Duration stated_lag);
-  void RecordProgress(const FrameHeader& request, const WriteMark& mark);
+  void RecordProgress(const FrameHeader& request, const FrameHeader& reply);
   absl::Status CheckTimeouts();
   // Returns since when a durable write has been awaited, or MonotonicTime::max().
   MonotonicTime GetWriteWaitStart() const;
@@ -128,6 +129,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime next_connect_time_;
   MonotonicTime record_send_time_;
   MonotonicTime poll_send_time_;
+  MonotonicTime report_poll_time_;  // Of the last poll that asked for a report.
+  MonotonicTime probe_reply_time_;  // To a probe write.
   MonotonicTime ping_send_time_;
   MonotonicTime ping_wait_start_;  // The last reply to a ping, or the send of the only outstanding one.
   MonotonicTime answered_poll_send_time_;
@@ -135,6 +138,7 @@ class ReplicaLink final : private RequestChannel::Owner {
   SilentConnectionDetector silence_detector_;
   std::optional<MonotonicTime> first_poll_reply_time_;
   MonotonicTime last_stream_activity_time_;
+  MonotonicTime last_data_reply_time_;     // To a read or a write.
   MonotonicTime handshake_progress_time_;  // The later of the two connections'.
   MonotonicTime write_wait_start_;         // GetWriteWaitStart() as of the last Advance.
 };

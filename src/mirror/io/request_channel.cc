@@ -48,6 +48,11 @@ MonotonicTime RequestChannel::GetOldestSendTime(CreditClass credit_class) const 
   return sent.empty() ? MonotonicTime::max() : sent.front().second->send_time;
 }
 
+uint64_t RequestChannel::GetOldestWriteSequence() const {
+  const auto& sent = queues_[static_cast<size_t>(CreditClass::kWrite)].sent;
+  return sent.empty() ? 0 : sent.front().second->header.sequence;
+}
+
 void RequestChannel::HandleHeader(const FrameHeader& header) {
   if (header.request_id % kCreditClassCount == static_cast<size_t>(CreditClass::kBackground))
     background_header_time_ = clock_.GetTime();

@@ -37,8 +37,9 @@ class RequestChannel final : private FrameChannel::Handler {
 
   // Returns the send time of the oldest unanswered request, or MonotonicTime::max().
   MonotonicTime GetOldestSendTime(CreditClass credit_class) const;
+  // Returns the sequence of the oldest unanswered write, or 0.
+  uint64_t GetOldestWriteSequence() const;
   MonotonicTime GetHandshakeProgressTime() { return channel_.connection().GetHandshakeProgressTime(); }
-  const Credits& credits() const { return credits_; }
   int CountSentRequests(CreditClass credit_class) const {
     return queues_[static_cast<size_t>(credit_class)].sent.size();
   }

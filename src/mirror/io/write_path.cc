@@ -243,6 +243,8 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
     if (IsRefusal(write.error)) write.unrefused_mask &= ~replica.mask();
   } else if (replica.IsRequired()) {
     const MonotonicTime current_time = context_.clock.GetTime();
+    if (const auto account = GetTimeAccount(reply.header))
+      replica.health.RecordQueueDelay(current_time - write.submit_time - account->device_time, current_time);
     const Duration queue_time =
         replica.health.RecordWriteLatency(current_time - write.submit_time, current_time);
     if (queue_time > write.queue_time) {

@@ -125,6 +125,9 @@ void Ejector::Advance() {
     evidence[suspect.replica->slot_index] = detector_.DescribeDecision(*suspect.replica, suspect.decision);
   unresponsive_mask_ = failed_survivor_mask_ = 0;
   membership_.CommitReduction(evidence);
+  for (const auto& [replica, decision] : accepted) {
+    if (decision.IsForSlowness()) context_.replicas.Find(replica->id())->ejections.RecordSlowness();
+  }
 }
 
 void Ejector::ExcludeUnresponsiveSurvivors(const SuspectList& suspects, ReplicaMask survivor_mask) {

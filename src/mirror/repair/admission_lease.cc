@@ -31,6 +31,7 @@ void AdmissionLease::SendRequest(int copy_count) {
   pb::AcquireResyncRequest request;
   request.set_remaining_bytes(target_.difference.GetRemainingByteCount());
   request.set_copy_count(copy_count);
+  request.set_was_ejected_as_slow(target_.ejections.was_slow());
   target_.link.Send({.type = FrameType::kAcquireResync}, SerializeMessage(request),
                     scope_.Bind([this](const FrameHeader&, const Frame& reply) {
                       is_request_outstanding_ = false;

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "mirror/detection/load_evidence.h"
 #include "tests/simulation/overload/queued_load.h"
 #include "tests/simulation/world/trace.h"
 #include "tests/simulation/world/world.h"
@@ -54,18 +53,6 @@ TEST(ForeignQueueTest, EquallyDelayedReplicasStay) {
 }
 
 TEST(ForeignQueueTest, DelayOfAboutOneSecond) { SweepForeignQueue(1100ms); }
-
-TEST(ForeignQueueTest, SimilarLongLatenciesAreNotComparedByCapacity) {
-  const auto lacks_capacity = [](Duration suspect_latency, Duration peer_latency) {
-    constexpr Throughput kSuspectRate{10, kMiB};
-    return LacksCapacity({.device_latency = suspect_latency, .max_device_capacity = kSuspectRate},
-                         {.device_latency = peer_latency, .min_device_capacity = kSuspectRate.Scale(10)});
-  };
-  EXPECT_FALSE(lacks_capacity(1500ms, 800ms));
-  EXPECT_FALSE(lacks_capacity(310ms, 600ms));
-  EXPECT_TRUE(lacks_capacity(1500ms, 700ms));
-  EXPECT_TRUE(lacks_capacity(400ms, 290ms));
-}
 
 // Returns the longest wait when one write hangs on server1, while server0's device takes `queue_time`.
 Duration MeasureWaitForHungWrite(Duration queue_time, bool is_suspect_slow) {

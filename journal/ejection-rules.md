@@ -1,0 +1,3 @@
+# Four rules for ejection
+
+See [overload](../docs/overload.md).

@@ -1,0 +1,109 @@
+#include "mirror/detection/replica_load.h"
+
+#include <algorithm>
+
+#include "mirror/detection/timing.h"
+#include "protocol/throughput_encoding.h"
+
+namespace sidewinder {
+namespace {
+
+bool ExceedsByFactor(const pb::Throughput& rate, const pb::Throughput& base_rate, double factor) {
+  return DecodeThroughput(rate).Exceeds(DecodeThroughput(base_rate).Scale(factor));
+}
+
+}  // namespace
+
+// No queue forms without a saturated resource. A delay on an idle server is a fault, such as packet loss.
+void ReplicaLoad::RecordQueueEnd(MonotonicTime time, MonotonicTime current_time) {
+  if (current_time < busy_time_ + kReportLifetime) queue_end_time_ = std::max(queue_end_time_, time);
+}
+
+void ReplicaLoad::RecordOldestWriteReply(const std::optional<TimeAccount>& account,
+                                         MonotonicTime current_time) {
+  if (!account) {
+    queue_end_time_ = current_time;
+    return;
+  }
+  device_time_ = account->device_time;
+  disk_time_ = account->scheduler_wait + account->device_time;
+  RecordQueueEnd(current_time - device_time_ - report_round_trip_, current_time);
+}
+
+void ReplicaLoad::RecordReport(const pb::OverloadReport& report, uint64_t oldest_sequence,
+                               MonotonicTime stream_reply_time, MonotonicTime poll_send_time,
+                               MonotonicTime current_time) {
+  report_ = report;
+  report_time_ = current_time;
+  report_round_trip_ = current_time - poll_send_time;
+  if (report.disk().has_backlog() || report.server().has_backlog() ||
+      !kMinServerCapacity.Exceeds(DecodeThroughput(report.server().delivered())))
+    busy_time_ = current_time;
+  if (report.has_oldest_write() && report.oldest_write_sequence() == oldest_sequence) {
+    const TimeAccount account = DecodeTimeAccount(report.oldest_write());
+    disk_time_ = std::max(disk_time_, account.scheduler_wait + account.device_time);
+    return RecordQueueEnd(poll_send_time - account.device_time, current_time);
+  }
+  // The write or its reply is on the link, behind the data that the stream has delivered.
+  report_.clear_oldest_write();
+  report_.clear_is_oldest_write_hung();
+  RecordQueueEnd(stream_reply_time - report_round_trip_, current_time);
+}
+
+bool ReplicaLoad::HasPathBacklog() const {
+  return report_.has_server() && !report_.disk().has_backlog() && disk_time_ < kLateWriteAge / 2;
+}
+
+Throughput ReplicaLoad::GetVolumeRate(MonotonicTime current_time) const {
+  return volume_writes_.GetHistory(current_time).GetCurrent();
+}
+
+bool ReplicaLoad::LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_time) const {
+  if (current_time > std::min(report_time_, peer.report_time_) + kReportLifetime) return false;
+  const pb::OverloadReport& other = peer.report_;
+  const auto is_volume_faster = [&](double factor) {
+    return peer.GetVolumeRate(current_time).Exceeds(GetVolumeRate(current_time).Scale(factor));
+  };
+  const pb::Throughput& server_rate = report_.server().delivered();
+  if (HasPathBacklog()) {
+    if (report_.server().has_backlog())
+      return ExceedsByFactor(other.server().delivered(), server_rate, kCapacityFactor);
+    // The servers' rates exclude that other volumes take the link, and the volume's that the host is the
+    // limit.
+    return ExceedsByFactor(other.server().sustained(), server_rate, kCapacityFactor) &&
+           is_volume_faster(kCapacityFactor);
+  }
+  if (!report_.disk().has_backlog()) return false;
+  // Devices with similar long latencies may share a queue, and their rates then show only their windows.
+  if (peer.device_time_ > kHealthyPause && device_time_ < kSlowLatencyFactor * peer.device_time_)
+    return false;
+  // The rate of a disk says nothing about a server that waits for its CPU.
+  if (other.server().has_backlog() && !is_volume_faster(2) &&
+      !ExceedsByFactor(other.server().sustained(), server_rate, 2))
+    return false;
+  // The saturated disks of a server may share one limit, so the peer must also exceed their sum.
+  const pb::Throughput& sum = report_.all_disks().delivered();
+  return ExceedsByFactor(other.disk().sustained(), report_.disk().delivered(), kCapacityFactor) &&
+         (ExceedsByFactor(other.disk().sustained(), sum, kCapacityFactor) ||
+          ExceedsByFactor(other.all_disks().sustained(), sum, kCapacityFactor));
+}
+
+void ReplicaLoad::RecordComparison(int slot_index, bool lacks_capacity, MonotonicTime current_time) {
+  Comparison& comparison = comparisons_[slot_index];
+  comparison.lacks_capacity = lacks_capacity;
+  if (!lacks_capacity) return;
+  // Rates are noisy, so a short interruption does not restart the confirmation.
+  if (current_time > comparison.last_time + kMaxReportInterval) comparison.start_time = current_time;
+  comparison.last_time = current_time;
+}
+
+MonotonicTime ReplicaLoad::GetLowCapacityTime(int slot_index) const {
+  const Comparison& comparison = comparisons_[slot_index];
+  return comparison.lacks_capacity ? comparison.start_time : MonotonicTime::max();
+}
+
+bool ReplicaLoad::HasRecentlyLackedCapacity(int slot_index, MonotonicTime current_time) const {
+  return current_time <= comparisons_[slot_index].last_time + kMaxReportInterval;
+}
+
+}  // namespace sidewinder
