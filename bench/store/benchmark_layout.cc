@@ -46,6 +46,14 @@ class JournalLayout final : public BenchmarkLayout {
     store_->ClearIntent(volume_index + 1, sequence_, ThrowIfError);
   }
 
+  void CreateSnapshot(UringEventLoop& loop, size_t volume_index) override {
+    SnapshotStore& snapshots = store_->GetSnapshotStore();
+    const SnapshotKey key{volume_index + 1, ++sequence_};
+    ThrowIfError(
+        AwaitResult(loop, [&](auto done) { snapshots.SealHead(key.replica_id, {key.snapshot_id}, done); }));
+    ThrowIfError(AwaitResult(loop, [&](auto done) { snapshots.ConfirmSnapshot(key, done); }));
+  }
+
  private:
   const std::unique_ptr<Store> store_;
   uint64_t sequence_ = 0;

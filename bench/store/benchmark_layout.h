@@ -43,6 +43,10 @@ class BenchmarkLayout {
   virtual void Write(size_t volume_index, uint64_t offset, Buffer data, StatusCallback callback) = 0;
   // As a host does periodically while both replicas are in sync.
   virtual void ClearIntent(size_t /*volume_index*/) {}
+  // Runs `loop` until the snapshot exists.
+  virtual void CreateSnapshot(UringEventLoop& /*loop*/, size_t /*volume_index*/) {
+    throw std::runtime_error("only layout=journal has snapshots");
+  }
 };
 
 struct LayoutContext {

@@ -74,6 +74,10 @@ nlohmann::ordered_json MeasureLoad(const StoreBenchmarkConfig& config, const Lay
   ClearIntentPeriodically(clear_timer, *layout, config.volume_count);
   LoadDriver driver(*loop, *layout, config);
   driver.RunLoad(config.warmup_duration);
+  for (size_t count = 0; count < config.snapshot_count; ++count) {
+    for (size_t index = 0; index < config.volume_count; ++index) layout->CreateSnapshot(*loop, index);
+    driver.RunLoad(config.warmup_duration);
+  }
   const Counters before = ReadCounters(disk);
   const LoadResult result = driver.RunLoad(config.duration);
   return DescribeResult(result, before, ReadCounters(disk));

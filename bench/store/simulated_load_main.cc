@@ -29,6 +29,9 @@ struct SimulatedLoadConfig {
   uint64_t request_count = 200'000;
   double device_iops = 20'000;
   double device_latency_ms = 0.2;
+  uint64_t snapshot_count = 0;
+  double changed_fraction = 0.05;
+  double seal_interval_ms = 0;
   uint64_t seed = 1;
 };
 
@@ -45,12 +48,19 @@ class SimulatedLoad {
       ForEachPart({0, config_.working_set_size + kMiB}, kMiB,
                   [&](ByteRange part) { ThrowIfError(harness_.Write(kReplicaId, part.offset, zeroes_)); });
     }
+    for (uint64_t index = 0; index < config_.snapshot_count; ++index) {
+      if (index > 0) WriteRandomBlocks();
+      ThrowIfError(harness_.AwaitResult([&](auto done) { CreateSnapshot(done); }));
+    }
     ThrowIfError(harness_.LosePowerAndMount());
     LimitDevice();
+    snapshot_timer_.emplace(*harness_.loop);
+    if (config_.seal_interval_ms > 0) ScheduleSnapshot();
     const MonotonicTime start_time = next_due_time_ = harness_.scheduler.GetTime();
     for (int count = 0; count < config_.queue_depth; ++count) ScheduleRequest();
     SW_CHECK(harness_.scheduler.RunUntil([&] { return latency_.count() == config_.request_count; }, 1000h));
     const double seconds = ToSeconds(harness_.scheduler.GetTime() - start_time);
+    snapshot_timer_->Cancel();
     harness_.scheduler.RunFor(60s);  // The counts include the remaining write-back.
     const double request_count = config_.request_count;
     using Kind = SimulatedDiskOperation::Kind;
@@ -61,11 +71,36 @@ class SimulatedLoad {
             {"guest_operations_per_request", guest_operation_count_ / request_count},
             {"read_kib_per_request", byte_counts_[Kind::kRead] / request_count / kKiB},
             {"written_kib_per_request", byte_counts_[Kind::kWrite] / request_count / kKiB},
+            {"mean_ms", ToMilliseconds(total_latency_) / request_count},
             {"p99_ms", ToMilliseconds(latency_.GetPercentile(99))},
             {"max_ms", ToMilliseconds(latency_.max())}};
   }
 
  private:
+  void WriteRandomBlocks() {
+    const uint64_t block_count = config_.working_set_size / kBlockSize;
+    for (uint64_t count = config_.changed_fraction * block_count; count > 0; --count)
+      ThrowIfError(harness_.Write(kReplicaId, random_.DrawIndex(block_count) * kBlockSize,
+                                  zeroes_.Slice(0, kBlockSize)));
+  }
+
+  void CreateSnapshot(StatusCallback callback) {
+    SnapshotStore& snapshots = harness_.store->GetSnapshotStore();
+    const SnapshotKey key{kReplicaId, ++last_snapshot_id_};
+    snapshots.SealHead(kReplicaId, {key.snapshot_id},
+                       [&snapshots, key, callback = std::move(callback)](const absl::Status& status) mutable {
+                         ThrowIfError(status);
+                         snapshots.ConfirmSnapshot(key, std::move(callback));
+                       });
+  }
+
+  void ScheduleSnapshot() {
+    snapshot_timer_->Start(std::chrono::duration_cast<Duration>(config_.seal_interval_ms * 1ms), [this] {
+      CreateSnapshot(ThrowIfError);
+      ScheduleSnapshot();
+    });
+  }
+
   // The device starts its operations in order, at most `device_iops` per second.
   void LimitDevice() {
     SimulatedDiskOptions& options = harness_.disk->options();
@@ -100,6 +135,7 @@ class SimulatedLoad {
     const ByteRange range{slot * stride + config_.misalignment, config_.request_size};
     auto finish = [this, due_time](const absl::Status& status) {
       ThrowIfError(status);
+      total_latency_ += harness_.scheduler.GetTime() - due_time;
       latency_.Record(harness_.scheduler.GetTime() - due_time);
       ScheduleRequest();
     };
@@ -114,6 +150,9 @@ class SimulatedLoad {
   SeededRandom random_;
   const Buffer zeroes_ = Buffer::AllocateZeroed(kMiB);
   std::deque<Timer> timers_;
+  std::optional<Timer> snapshot_timer_;
+  SnapshotId last_snapshot_id_ = 0;
+  Duration total_latency_{};
   MonotonicTime next_due_time_;
   MonotonicTime device_idle_time_;
   uint64_t scheduled_count_ = 0;
@@ -146,6 +185,12 @@ void AddOptions(CLI::App& app, SimulatedLoadConfig& config) {
   app.add_option("--device-iops", config.device_iops, "Limit of the disk")->check(CLI::PositiveNumber);
   app.add_option("--device-latency-ms", config.device_latency_ms, "Latency of the disk without a queue")
       ->check(CLI::PositiveNumber);
+  app.add_option("--snapshots", config.snapshot_count, "Snapshots to take before the load");
+  app.add_option("--changed-fraction", config.changed_fraction, "Random writes between those, per block")
+      ->check(CLI::Range(0., 1.));
+  app.add_option("--seal-interval-ms", config.seal_interval_ms,
+                 "Time between snapshots during the load; 0 takes none")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--seed", config.seed, "Selects the offsets and the latencies");
 }
 

@@ -44,6 +44,7 @@ void AddOptions(CLI::App& app, StoreBenchmarkConfig& config, const LayoutFactori
   AddSizeOption(app, "--misalignment", config.misalignment, 0, kBlockSize - kSectorSize,
                 "Added to each offset");
   app.add_flag("--sequential", config.is_sequential, "Use consecutive offsets");
+  app.add_option("--snapshots", config.snapshot_count, "Snapshots of each volume, each followed by a warmup");
   app.add_flag("--prefill", config.prefills_volumes, "First write every volume in full");
   app.add_flag("--burst", config.has_burst_latency,
                "Add disk latency: median 20 ms, p99 300 ms, maximum 900 ms");

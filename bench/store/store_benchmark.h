@@ -20,6 +20,7 @@ struct StoreBenchmarkConfig {
   uint64_t misalignment = 0;  // Added to each offset.
   bool is_sequential = false;
   bool prefills_volumes = false;
+  size_t snapshot_count = 0;  // Of each volume. The load runs for `warmup_duration` after each.
   bool has_burst_latency = false;
   Duration warmup_duration = 1s;
   Duration duration = 5s;

@@ -46,6 +46,42 @@ BackgroundLimiter::BackgroundLimiter(EventLoop& loop, DiskGroup& group, uint64_t
       retry_timer_(loop) {}
 
 bool BackgroundLimiter::TryAcquire(uint64_t byte_count) {
+  if (is_merge_next_ && !merge_steps_.empty() && !TryStartMergeStep()) return false;
+  if (!TryReserveOperation(byte_count)) return false;
+  is_merge_next_ = true;
+  return true;
+}
+
+void BackgroundLimiter::Release(uint64_t byte_count) {
+  ReleaseOperation(byte_count);
+  TryStartMergeStep();
+}
+
+void BackgroundLimiter::AcquireBudget(uint64_t byte_count, Task start) {
+  merge_steps_.push_back({byte_count, std::move(start)});
+  TryStartMergeStep();
+}
+
+void BackgroundLimiter::ReleaseBudget(uint64_t byte_count) {
+  ReleaseOperation(byte_count);
+  RetryOperations();
+}
+
+void BackgroundLimiter::RetryOperations() {
+  retry_handler_();
+  while (TryStartMergeStep()) continue;
+}
+
+bool BackgroundLimiter::TryStartMergeStep() {
+  if (merge_steps_.empty() || !TryReserveOperation(merge_steps_.front().byte_count)) return false;
+  is_merge_next_ = false;
+  Task start = std::move(merge_steps_.front().start);
+  merge_steps_.pop_front();
+  start();
+  return true;
+}
+
+bool BackgroundLimiter::TryReserveOperation(uint64_t byte_count) {
   if (retry_timer_.IsPending() ||
       reserved_bytes_ > kMaxOutstandingShare * std::min(GetDiskLimit(), GetServerLimit())) {
     return false;
@@ -54,7 +90,7 @@ bool BackgroundLimiter::TryAcquire(uint64_t byte_count) {
   const uint64_t reserved_bytes = byte_count + kMaxOverheadBytes + peak_deferred_bytes_;
   if (const Duration delay = TryReserveBudgets(reserved_bytes); delay > 0s) {
     retry_timer_.Start(delay + Duration(loop_.GenerateRandom() % kMaxRetryJitter.count()),
-                       [this] { retry_handler_(); });
+                       [this] { RetryOperations(); });
     return false;
   }
   outstanding_bytes_ += byte_count;
@@ -64,7 +100,7 @@ bool BackgroundLimiter::TryAcquire(uint64_t byte_count) {
   return true;
 }
 
-void BackgroundLimiter::Release(uint64_t byte_count) {
+void BackgroundLimiter::ReleaseOperation(uint64_t byte_count) {
   const uint64_t reserved_bytes = byte_count + (reserved_bytes_ - outstanding_bytes_) / outstanding_count_--;
   peak_deferred_bytes_ -= peak_deferred_bytes_ / kPeakDecayDivisor;
   peak_expiry_time_ = loop_.GetTime() + kDeferredPeakLifetime;
@@ -113,7 +149,7 @@ void BackgroundLimiter::HandleCheckResult(std::optional<uint64_t> bandwidth) {
   earliest_start_time_ = loop_.GetTime() + separation;
   const bool is_low = checked_bandwidth_ < disk_bandwidth_ / kLowCheckDivisor;
   check_expiry_time_ = earliest_start_time_ + (is_low ? kLowCheckLifetime : kCheckLifetime);
-  retry_timer_.Start(separation, [this] { retry_handler_(); });
+  retry_timer_.Start(separation, [this] { RetryOperations(); });
 }
 
 Duration BackgroundLimiter::TryReserveBudgets(uint64_t reserved_bytes) {

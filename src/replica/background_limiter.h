@@ -1,10 +1,13 @@
 #pragma once
 
+#include <deque>
+
 #include "base/event_loop.h"
 #include "protocol/frame.h"
 #include "replica/bandwidth_check.h"
 #include "replica/disk_group.h"
 #include "replica/window_budget.h"
+#include "store/snapshot_store.h"
 
 namespace sidewinder {
 
@@ -12,8 +15,8 @@ namespace sidewinder {
 uint64_t GetBackgroundCost(const FrameHeader& request);
 
 // Paces all background traffic of one disk: an operation starts once it fits the disk's and the server's
-// WindowBudget. See journal/background-limit.md.
-class BackgroundLimiter {
+// WindowBudget. Requests take turns with the steps of the store's merges. See journal/background-limit.md.
+class BackgroundLimiter final : public MergePacer {
  public:
   // An operation costs its disk at least this, so that small copies cannot take the disk's IOPS.
   static constexpr uint64_t kMinDiskCost = 8 * kKiB;
@@ -28,6 +31,9 @@ class BackgroundLimiter {
   bool TryAcquire(uint64_t byte_count);
   void Release(uint64_t byte_count);
 
+  void AcquireBudget(uint64_t byte_count, Task start) override;
+  void ReleaseBudget(uint64_t byte_count) override;
+
   // Takes the background bytes that reach the device, and charges those that no operation has paid for.
   void RecordDeviceBytes(uint64_t byte_count);
   // Takes the device work that a started operation has left to the store. The next Release charges it.
@@ -40,6 +46,16 @@ class BackgroundLimiter {
   }
 
  private:
+  struct MergeStep {
+    uint64_t byte_count = 0;
+    Task start;
+  };
+
+  bool TryReserveOperation(uint64_t byte_count);
+  bool TryStartMergeStep();
+  void ReleaseOperation(uint64_t byte_count);
+  // Lets the waiting requests and merge steps try again.
+  void RetryOperations();
   bool IsCheckExpired() const { return checked_disk_ != nullptr && loop_.GetTime() >= check_expiry_time_; }
   uint64_t GetDiskLimit() const;
   uint64_t GetServerLimit() const { return group_.GetBackgroundLimit(group_.GetServerBandwidth()); }
@@ -70,6 +86,8 @@ class BackgroundLimiter {
   uint64_t checked_bandwidth_ = UINT64_MAX;
   MonotonicTime check_expiry_time_;
   Duration unchecked_delay_{};
+  std::deque<MergeStep> merge_steps_;
+  bool is_merge_next_ = false;
   Timer retry_timer_;
 };
 

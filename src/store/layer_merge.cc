@@ -35,6 +35,7 @@ void LayerMerge::SetStatus(Status status) {
 }
 
 void LayerMerge::StartPass(const std::vector<ByteRange>& ranges) {
+  CountRareBranch("store.merge_pass_started");
   status_ = Status::kRunning;
   remaining_ranges_.assign(ranges.begin(), ranges.end());
   ContinuePass();

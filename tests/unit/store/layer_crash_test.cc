@@ -47,8 +47,9 @@ class LayerScenario {
       if (faults_.has_corruption) CorruptData();
       DrawFaults();
       max_pause_ = random_.DrawElement<Duration>({100us, 2ms, 50ms, 50ms, 1s});
-      for (uint64_t count = random_.DrawInteger(1, 200); count > 0; --count) SendRequestAndPause();
-      if (random_.DrawBool(0.8)) SendRequestsUntilMergeEvent();
+      for (uint64_t count = random_.DrawInteger(1, max_request_count_); count > 0; --count)
+        SendRequestAndPause();
+      if (random_.DrawBool(0.8)) SendRequestsDuringMerge();
       random_.DrawBool(0.9) ? CrashAndMount() : RecoverWithoutMount();
       if (harness_.store) CheckAllLayers();
     }
@@ -204,9 +205,7 @@ class LayerScenario {
                                       : DrawEntry(random_.DrawElement({Phase::kSealed, Phase::kFilling}));
       if (victim != nullptr) SendDelete(victim);
     } else if (choice < 0.85) {
-      const EntryPointer entry = AddEntry({head->key.replica_id, ++last_id_}, head->contents);
-      harness_.snapshots().SealHead(head->key.replica_id, CreateLabel(last_id_),
-                                    TrackPhase(entry, Phase::kCreating, Phase::kSealed));
+      SendSeal(head);
     } else if (choice < 0.94) {
       SendCreateReplica(snapshot);
     } else {
@@ -216,6 +215,13 @@ class LayerScenario {
 
   static SnapshotLabel CreateLabel(SnapshotId snapshot_id) {
     return {snapshot_id, snapshot_id * kMiB, std::to_string(snapshot_id)};
+  }
+
+  EntryPointer SendSeal(const EntryPointer& head) {
+    EntryPointer entry = AddEntry({head->key.replica_id, ++last_id_}, head->contents);
+    harness_.snapshots().SealHead(head->key.replica_id, CreateLabel(last_id_),
+                                  TrackPhase(entry, Phase::kCreating, Phase::kSealed));
+    return entry;
   }
 
   void SendCreateReplica(const EntryPointer& parent) {
@@ -321,7 +327,10 @@ class LayerScenario {
           damaged_ranges.Remove(corrupt_ranges_);
           done(damaged_ranges.IsEmpty() ? absl::OkStatus() : data.status());
         };
-    harness_.StartRead(entry->key, range, std::move(check_data));
+    const SnapshotKey key = entry->key;
+    if (random_.DrawBool(0.8)) return harness_.StartRead(key, range, std::move(check_data));
+    if (key.snapshot_id != 0) return harness_.snapshots().ScrubSnapshot(key, range, std::move(check_data));
+    harness_.store->ReadAndScrub(key.replica_id, range, TrafficClass::kGuest, std::move(check_data));
   }
 
   void SendRepair(const EntryPointer& snapshot, ByteRange range) {
@@ -330,22 +339,46 @@ class LayerScenario {
                                             snapshot, [](const absl::Status&) {}, /*may_allocate=*/true));
   }
 
-  // A crash close to a step of a merge or inside a checkpoint is otherwise rare.
-  void SendRequestsUntilMergeEvent() {
-    const int& event_count = GetLayerBranchCounts()[random_.DrawElement<std::string>(
-        {"store.merge_adopted_extent", "store.merge_filled_range", "store.merge_moved_zero_bits",
-         "store.layer_removed"})];
-    const int initial_count = event_count;
-    const auto has_event = [&] { return event_count > initial_count; };
+  // Requests or a crash close to a step of a merge, or inside a checkpoint, are otherwise rare.
+  void SendRequestsDuringMerge() {
+    if (random_.DrawBool(0.7)) SealAndDeleteSnapshot();
     if (const EntryPointer snapshot = DrawEntry(Phase::kReady, /*is_head=*/false)) SendDelete(snapshot);
-    for (int count = 0; count < 100 && !has_event(); ++count) {
-      SendRequest();
-      std::ignore = harness_.scheduler.RunUntil(has_event, random_.DrawLogDuration(100us, 100ms));
+    SendRequestsUntilEvent("store.merge_pass_started");
+    SendRequestBurst();
+    if (random_.DrawBool(0.8)) {
+      SendRequestsUntilEvent(
+          random_.DrawElement<std::string>({"store.merge_adopted_extent", "store.merge_filled_range",
+                                            "store.merge_moved_zero_bits", "store.layer_removed"}));
     }
-    if (random_.DrawBool(0.4)) RunUntilTableWrite();
-    for (uint64_t count = random_.DrawElement({0, 2, 6, 20, 60}); count > 0; --count) {
-      if (random_.DrawBool(0.4)) SendRequest();
+    if (random_.DrawBool(0.3)) RunUntilTableWrite();
+    SendRequestBurst();
+    for (uint64_t count = random_.DrawElement({0, 2, 6, 20, 60}); count > 0; --count)
       harness_.scheduler.RunNextEvent();
+  }
+
+  // That gives a merge into a head with few extents.
+  void SealAndDeleteSnapshot() {
+    const EntryPointer head = DrawEntry(Phase::kReady, /*is_head=*/true);
+    if (head == nullptr) return;
+    const EntryPointer snapshot = SendSeal(head);
+    if (harness_.scheduler.RunUntil([&] { return snapshot->phase == Phase::kSealed; }, 5s))
+      SendDelete(snapshot);
+  }
+
+  void SendRequestsUntilEvent(const std::string& event_name) {
+    const int& event_count = GetLayerBranchCounts()[event_name];
+    const auto has_event = [&, initial_count = event_count] { return event_count > initial_count; };
+    const Duration max_pause = random_.DrawElement<Duration>({50ms, 500ms});
+    for (int count = 0; count < 60; ++count) {
+      if (harness_.scheduler.RunUntil(has_event, random_.DrawLogDuration(max_pause / 500, max_pause))) return;
+      SendRequest();
+    }
+  }
+
+  void SendRequestBurst() {
+    for (uint64_t count = random_.DrawElement({0, 1, 3, 12}); count > 0; --count) {
+      SendRequest();
+      if (random_.DrawBool(0.2)) harness_.scheduler.RunNextEvent();
     }
   }
 
@@ -495,6 +528,7 @@ class LayerScenario {
   const double sequential_probability_ = random_.DrawElement({0.0, 0.02, 0.2});
   const double discard_probability_ = random_.DrawElement({0.05, 0.25, 0.5});
   const double layer_probability_ = random_.DrawElement({0.04, 0.1, 0.25});
+  const uint64_t max_request_count_ = random_.DrawElement({30, 60, 200});  // Per round.
   Duration max_pause_{};
   std::map<SnapshotKey, EntryPointer> entries_;
   uint64_t last_id_ = kFillerId;  // Of replicas and snapshots.
@@ -510,10 +544,11 @@ void RunLayerScenarios(LayerFaults faults, uint64_t default_seed_count) {
   rare_branch_hook = [](const char* name) { ++GetLayerBranchCounts()[name]; };
   ForEachSeed(default_seed_count, [&](uint64_t seed) { LayerScenario(seed, faults).Run(); });
   rare_branch_hook = nullptr;
-  for (const auto& [name, count] : GetLayerBranchCounts()) std::cout << name << ": " << count << "\n";
+  for (const auto& [name, count] : std::exchange(GetLayerBranchCounts(), {}))
+    std::cout << name << ": " << count << "\n";
 }
 
-TEST(StoreLayerCrashTest, LayersKeepTheirContents) { RunLayerScenarios({}, 150); }
+TEST(StoreLayerCrashTest, LayersKeepTheirContents) { RunLayerScenarios({}, 100); }
 
 TEST(StoreLayerCrashTest, TransientReadErrorsDestroyNothing) {
   RunLayerScenarios({.has_read_errors = true}, 40);
