@@ -193,8 +193,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         event_times = {kind: read_event_times(cluster, kind, meter.phases[phase].start_unix_seconds)
                        for kind, phase in (("replica_ejected", "freeze"), ("replica_rejoined", "resync"))}
         shared_server = cluster.list_servers()[SHARED_SERVER]
-        # A move takes a replica off the shared server.
-        move_count = len(cluster.run_json("events", "--kind", "replica_move_started"))
+        move_count = cluster.count_moves()
         if resync.is_healthy and move_count == 0:
             read_back_from_shared_server(scenario)
         else:

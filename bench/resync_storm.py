@@ -220,8 +220,9 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         # The generator's phase also has the healthy time until the next poll.
         periods["resync"] = (thaw_time, thaw_time + max(rejoin_seconds))
         ejections = cluster.list_ejections()
-        log_progress(f"reading back from {SHARED_SERVER} alone")
-        cluster.run("cluster", "kill", *scenario.peer_servers)
+        if not (move_count := cluster.count_moves()):
+            log_progress(f"reading back from {SHARED_SERVER} alone")
+            cluster.run("cluster", "kill", *scenario.peer_servers)
         load.read_back()
         report = load.stop()
 
@@ -234,6 +235,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     save_timeline(report, title, arguments.output_directory)
     summary = Summary(title)
     summary.add_load_correctness(report)
+    summary.add_requirement("automatic moves", move_count)
     summary.add_wait_requirement(report)
     summary.add_requirement("ejections of good replicas",
                             sum(ejection["server"] != SHARED_SERVER for ejection in ejections))

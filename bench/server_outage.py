@@ -53,14 +53,16 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
             report = load.stop()
         ejections = cluster.list_ejections()
         read_back(volumes, state_file)
-        log_progress("reading back from server0 alone")
-        cluster.run("cluster", "kill", "server1", "server2")
-        read_back(affected_volumes, state_file)
+        if not (move_count := cluster.count_moves()):
+            log_progress("reading back from server0 alone")
+            cluster.run("cluster", "kill", "server1", "server2")
+            read_back(affected_volumes, state_file)
 
     title = f"Server outage ({arguments.outage}, {arguments.outage_seconds:g} s): 50 volumes on 10 hosts"
     save_timeline(report, title, arguments.output_directory)
     summary = Summary(title)
     summary.add_load_correctness(report)
+    summary.add_requirement("automatic moves", move_count)
     summary.add_wait_requirement(report)
     summary.add_requirement("ejections", len(ejections), len(affected_volumes))
     summary.add_requirement("ejections on other servers",

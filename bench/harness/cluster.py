@@ -176,6 +176,10 @@ class Cluster:
         wait_until(lambda: len(list_events()) >= expected_count, f"{expected_count} ejections are logged")
         return list_events()
 
+    def count_moves(self) -> int:
+        """After a move, a volume may have no replica on the server that a benchmark would read it from."""
+        return len(self.run_json("events", "--kind", "replica_move_started", "--limit", 0))
+
     def read_metrics(self, *node_names: str) -> dict[str, float]:
         """Returns each Prometheus metric summed over its labels and over `node_names`."""
         nodes = self.list_nodes()

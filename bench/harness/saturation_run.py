@@ -182,12 +182,15 @@ class SaturationRun:
         time.sleep(self._arguments.steady_seconds)
 
     def finish(self) -> SaturationResult:
-        """Unless the run was aborted, checks all data on the server that was frozen."""
+        """Unless the run was aborted, checks all data: on the frozen server alone, if no replica moved."""
         loads = (self._load, self._quiet_load)
         self._meter.start_phase("read-back")
         if not self.result.abort_reason:
             self._quiet_load.drain_requests()
-            self._cluster.run("cluster", "kill", *self._scenario.peer_servers)
+            if move_count := self._cluster.count_moves():
+                log_progress(f"reading back from all servers, because of {move_count} automatic moves")
+            else:
+                self._cluster.run("cluster", "kill", *self._scenario.peer_servers)
             for load in loads:
                 load.read_back()
         busy_report, quiet_report = reports = [LoadReport(load.get_status()) for load in loads]
