@@ -7,6 +7,7 @@ constexpr Duration kCheckpointDelay = 5s;
 constexpr Duration kAwaitedCheckpointDelay = 200ms;  // Lets the merges of a disk share their checkpoints.
 constexpr Duration kUnreadableRetryInterval = 5s;
 constexpr uint64_t kMinEpochSize = 16 * kMiB;
+constexpr uint64_t kMaxReplacedSize = 128 * kMiB;
 // Scattered first writes change many table pages. A longer epoch keeps their share of the writes small.
 constexpr uint64_t kJournalBytesPerTableByte = 16;
 
@@ -62,8 +63,9 @@ bool CheckpointScheduler::IsEpochFull() const {
   // Replaced extents wait for a checkpoint as segments do, but cost no write-back.
   const uint64_t replaced_size =
       (relocations_.GetReleasedCount() - earlier_released_count_) * state_.layout.extent_size;
-  return journal_.GetEpochSize() + replaced_size / 2 >
-         std::min(size_limit, state_.layout.GetJournalSize() / 8);
+  const uint64_t journal_size = state_.layout.GetJournalSize();
+  return journal_.GetEpochSize() > std::min(size_limit, journal_size / 8) ||
+         replaced_size > std::min(kMaxReplacedSize, journal_size / 4);
 }
 
 void CheckpointScheduler::StartCheckpoint() {

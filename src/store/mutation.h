@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "store/large_write_stream.h"
 #include "store/store_state.h"
 #include "store/write_order.h"
 
@@ -28,7 +29,7 @@ struct ReplicaHandle {
   WriteOrder<Mutation> order;
   size_t failed_mutation_count = 0;     // Not applied yet.
   uint64_t last_admitted_sequence = 0;  // The highest host sequence in this mount.
-  uint64_t large_write_end = 0;         // Of the last large write. Reveals a sequential stream.
+  LargeWriteStream large_writes;
 };
 
 // One call that changes a replica, from its admission until it has been applied.

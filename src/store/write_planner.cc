@@ -80,8 +80,8 @@ void PlanWrite(StoreState& state, RelocationPlanner& relocations, const Buffer& 
   const ByteRange range = mutation.range;
   const bool is_large = range.length >= kMinDirectWriteSize;
   const bool is_background = mutation.traffic_class == TrafficClass::kBackground;
-  const bool is_sequential = is_large && !mutation.is_layer_copy &&
-                             std::exchange(handle.large_write_end, range.end()) == range.offset;
+  const bool is_sequential =
+      is_large && !mutation.is_layer_copy && handle.large_writes.AddWrite(range, state.layout.extent_size);
   const bool tries_direct_write =
       allows_direct_writes && (is_large || is_background) && !handle.order.HasOverlap(range);
   JournalRecord first_record = CreateDataRecord(mutation, range, host_sequence);
