@@ -153,6 +153,7 @@ std::vector<RepairStep> RepairPlanner::PlanRepairs(const FleetSnapshot& fleet, M
   absent_owners_.ObserveFleet(fleet, policy_.rebuild_delay, current_time);
   ObserveStuckReplicas(fleet, current_time);
   previous_histories_ = std::exchange(histories_, {});
+  failed_placements_ = {};
   Topology topology = fleet.topology;  // Also counts the load of the steps planned so far.
   std::vector<RepairStep> steps;
   // Each urgency has its own limit on a host, so that a repair waits for no less urgent one.
@@ -325,8 +326,8 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     if (overdue_replica_ids_.contains(old_replica_id))
       request.excluded_servers.push_back(FindReplica(volume, old_replica_id)->server());
     Placer placer(topology, policy_.overcommit_ratio, random_);
-    const auto location = placer.PlaceReplica(request);
-    if (!location.ok())
+    const auto location = failed_placements_.PlaceReplica(placer, request, topology);
+    if (!location)
       return PlanMoveCancellation(volume, health, placer, old_replica_id,
                                   "its target is unusable, and no other disk can take the replica");
     if (IsLayoutFull(volume)) return PlanStaleRemoval(volume, health, needs_rebuild);

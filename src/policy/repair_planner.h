@@ -1,5 +1,6 @@
 #pragma once
 
+#include "policy/failed_placements.h"
 #include "policy/outage_tracker.h"
 #include "policy/owner_suspension.h"
 #include "policy/placement.h"
@@ -77,6 +78,7 @@ class RepairPlanner {
   const ControlPolicy policy_;
   std::mt19937_64 random_;
   OutageTracker outages_;
+  FailedPlacements failed_placements_;  // Of this pass.
   AbsentOwnerTracker absent_owners_;
   absl::flat_hash_map<ReplicaId, MonotonicTime> stuck_start_times_;
   absl::flat_hash_set<ReplicaId> overdue_replica_ids_;  // Stuck for rebuild_delay.

@@ -1,5 +1,7 @@
 #include "policy/failure_domains.h"
 
+#include <ctime>
+
 #include "policy/cluster_health.h"
 #include "policy/rebalance.h"
 #include "tests/unit/policy/modeled_fleet.h"
@@ -111,6 +113,32 @@ TEST(FailureDomainsTest, OneDomainCountsAsOneOutageAndASecondOneSuspendsRebuilds
   EXPECT_FALSE(AreRebuildsSuspended(fleet.topology, {}));
   stop_server(15);
   EXPECT_TRUE(AreRebuildsSuspended(fleet.topology, {}));
+}
+
+// A pass of over 10 s would restart the leader's outage timers, and so stop every rebuild.
+TEST(FailureDomainsTest, LostDomainThatCannotBeRebuiltKeepsAPassShort) {
+  for (const int servers_per_rack : {150, 10}) {
+    std::vector<pb::VolumeRecord> volumes;
+    volumes.reserve(60'000);
+    for (int index = 0; index < 60'000; ++index)
+      volumes.push_back(MakeTestVolume(index, index % 150, 150 + index / 400));
+    FleetSnapshot fleet = MakeTestFleet(300, 24, volumes);
+    AssignRacks(fleet, servers_per_rack);
+    for (int index = 0; index < servers_per_rack; ++index)
+      fleet.topology.server_presence_counts.erase(GetServerName(index));
+    // Two racks lack another domain, and 30 lack space.
+    RepairPlanner planner({.overcommit_ratio = servers_per_rack == 150 ? 1000 : 0.01}, /*seed=*/1);
+    const auto measure_pass = [&](Duration time) {
+      const std::clock_t start_time = std::clock();
+      EXPECT_THAT(planner.PlanRepairs(fleet, MonotonicTime(time), kTestTime), testing::IsEmpty());
+      return (std::clock() - start_time) * 1000 / CLOCKS_PER_SEC;
+    };
+    const int64_t idle_milliseconds = measure_pass(0s);
+    const int64_t due_milliseconds = measure_pass(1h);
+    std::cout << "CPU time of a pass: " << idle_milliseconds << " ms before rebuild_delay, "
+              << due_milliseconds << " ms after\n";
+    EXPECT_LT(due_milliseconds, 6 * idle_milliseconds);
+  }
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "policy/redundancy.h"
 #include "policy/repair_planner.h"
 #include "protocol/messages.h"
+#include "store/layout.h"
 #include "tests/unit/mirror/scenario.h"
 #include "tests/unit/policy/test_fleet.h"
 
@@ -180,6 +181,32 @@ TEST_F(ThreeReplicaScenario, RestoreAfterEveryReplicaHasMovedFindsTheNewOnes) {
   Read();
   ExpectEqualReplicas();
 }
+
+// The parameter is the index of the server with the bad block.
+class ThreeReplicaMergeTest : public ThreeReplicaScenario, public testing::WithParamInterface<int> {};
+
+TEST_P(ThreeReplicaMergeTest, BadBlockInOneOfTwoCopiesOfARecentWriteDelaysNoAttach) {
+  constexpr ByteRange kRange{256 * kKiB, 64 * kKiB};
+  SimulatedServer& damaged_server = world_.servers()[GetParam()];
+  world_.corruption().SetCorruptDisk(MakeDiskSubject(damaged_server.name(), 0));
+  world_.RunFor(15s);
+  world_.servers()[2].SetFault(FreezeFault{});
+  StartWrite(kRange);
+  world_.RunFor(20ms);
+  host0_.LosePower();
+  for (const int index : {0, 1, 2}) {
+    world_.servers()[index].LosePower();
+    world_.servers()[index].Start();
+  }
+  world_.RunFor(3s);
+  damaged_server.defects(0).AddBadRange({ChooseLayout(kGiB).GetExtentOffset(0) + kRange.offset, kBlockSize},
+                                        OperationFilter::kReads);
+  host0_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
+  EXPECT_FALSE(KeepsWaiting(StartRead(kRange), 2s)) << GetStatus().wait_reason();
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherSource, ThreeReplicaMergeTest, testing::Values(0, 1));
 
 class ThreeServerScenario : public ThreeReplicaScenario {
  protected:
