@@ -83,6 +83,8 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [The control plane at fleet size](control-plane-scale.md)
 - [Placement and repair](repair-planning.md)
 - [Automatic moves](automatic-moves.md)
+- [Three replicas](three-replicas.md)
+- [Failure domains of hosts, and a lost rack](failure-domains.md)
 - [An etcd that goes back in time](etcd-restore.md)
 - [Evidence that survives a restore](permanent-evidence.md)
 - [Confining hosts to their volumes](access-grants.md)

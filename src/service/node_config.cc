@@ -1,5 +1,7 @@
 #include "service/node_config.h"
 
+#include <fmt/format.h>
+
 #include "base/units.h"
 #include "service/address.h"
 

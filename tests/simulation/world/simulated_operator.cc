@@ -1,5 +1,7 @@
 #include "tests/simulation/world/simulated_operator.h"
 
+#include <fmt/format.h>
+
 #include "base/coverage.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/node_operations.h"
