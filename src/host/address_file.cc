@@ -25,7 +25,7 @@ NodeConfig ResolveListenAddresses(NodeConfig node, const std::shared_ptr<Address
         std::bind_front(&AddressCache::RefreshAddresses, cache, *address));
     const std::future<AddressCache::Result> lookup = task.get_future();
     const bool is_cached = cache->FindAddresses(*address).ok();
-    if (TryStartThread([&] { std::thread(std::move(task)).detach(); }).ok() &&
+    if (TryStartDetachedThread(std::move(task)).ok() &&
         lookup.wait_for(kRefreshTimeout) != std::future_status::ready && !is_cached)
       lookup.wait();
     if (const AddressCache::Result result = cache->FindAddresses(*address); result.ok())

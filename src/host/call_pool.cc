@@ -22,7 +22,7 @@ void CallPool::Enqueue(Job job) {
   const std::lock_guard lock(mutex_);
   if (jobs_.size() + running_job_count_ >= thread_count_ && thread_count_ < kMaxThreadCount) {
     // At the task limit guests must keep running, so the call waits or fails instead.
-    if (TryStartThread([this] { std::thread(&CallPool::RunJobs, this).detach(); }).ok()) ++thread_count_;
+    if (TryStartDetachedThread([this] { RunJobs(); }).ok()) ++thread_count_;
   }
   if (thread_count_ == 0 || jobs_.size() == kMaxQueuedCallCount) return job(/*is_admitted=*/false);
   jobs_.push_back(std::move(job));

@@ -44,7 +44,7 @@ void ResolvingChannel::RefreshIfFailed() {
     std::packaged_task<AddressSet()> task(std::bind_front(ListResolvedAddresses, address_));
     std::future<AddressSet> lookup = task.get_future();
     // Detached, since an unanswered query must not delay the end of the process.
-    if (!TryStartThread([&] { std::thread(std::move(task)).detach(); }).ok()) return;
+    if (!TryStartDetachedThread(std::move(task)).ok()) return;
     lookup_ = std::move(lookup);
   }
   if (lookup_.wait_for(kLookupWaitTime) != std::future_status::ready) return;

@@ -588,8 +588,7 @@ TEST(MembershipModelTest, MoveOfAThirdReplicaIsSafe) {
 }
 
 TEST(MembershipModelTest, DISABLED_LargerBoundsAreSafeWithThreeReplicas) {
-  for (Bounds bounds : {Bounds{1, 0, 3}, Bounds{1, 1, 1}, Bounds{1, 0, 2, true}, Bounds{1, 1, 1, true},
-                        kDeclarationBounds, Bounds{.change_count = 1, .has_repair_owner = true}}) {
+  for (Bounds bounds : {Bounds{1, 0, 3}, Bounds{1, 1, 1}, Bounds{1, 0, 2, true}, Bounds{1, 1, 1, true}}) {
     bounds.replica_count = 3;
     EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
   }

@@ -84,14 +84,16 @@ void DaemonProcess::SendSignal(int signal_number) const {
 
 bool DaemonProcess::IsPaused() const { return ReadProcessStat(pid_).value_or(ProcessStat()).state == 'T'; }
 
-bool DaemonProcess::HasSocket(uint32_t inode) const {
-  const std::filesystem::path target = fmt::format("socket:[{}]", inode);
+std::vector<uint32_t> DaemonProcess::ListSocketInodes() const {
+  constexpr std::string_view kPrefix = "socket:[";
+  std::vector<uint32_t> inodes;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid_), error), end;
        !error && entry != end; entry.increment(error)) {
-    if (std::filesystem::read_symlink(*entry, error) == target) return true;
+    const std::string target = std::filesystem::read_symlink(*entry, error);
+    if (target.starts_with(kPrefix)) inodes.push_back(std::stoul(target.substr(kPrefix.size())));
   }
-  return false;
+  return inodes;
 }
 
 bool DaemonProcess::WaitForExit(MonotonicTime deadline) const {

@@ -28,7 +28,7 @@ class DaemonProcess {
   pid_t pid() const { return pid_; }
   void SendSignal(int signal_number) const;
   bool IsPaused() const;
-  bool HasSocket(uint32_t inode) const;
+  std::vector<uint32_t> ListSocketInodes() const;
   // Returns true once every thread has exited, or false at `deadline`.
   bool WaitForExit(MonotonicTime deadline) const;
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/status_macros.h"
+#include "base/thread_start.h"
 #include "base/types.h"
 #include "cli/cluster/loopback_socket.h"
 #include "cli/cluster/process.h"
@@ -73,15 +74,42 @@ struct NodeLink {
 // By node name, and for kExternalSource.
 using NodeLinks = std::map<std::string, std::shared_ptr<NodeLink>>;
 
+// Finds the node that has a socket. One scan of every node's descriptors serves all connections that wait for
+// it, since a scan for each would starve the relay when a partition makes hundreds reconnect. Thread-safe.
+class SocketOwnerIndex {
+ public:
+  std::optional<std::string> FindOwner(const ClusterPaths& paths, const ClusterManifest& manifest,
+                                       uint32_t inode) {
+    const MonotonicTime request_time = MonotonicTime::clock::now();
+    const std::lock_guard lock(mutex_);
+    if (!owners_.contains(inode) && scan_start_time_ <= request_time) ScanNodes(paths, manifest);
+    const auto owner = owners_.find(inode);
+    return owner == owners_.end() ? std::nullopt : std::optional(owner->second);
+  }
+
+ private:
+  void ScanNodes(const ClusterPaths& paths, const ClusterManifest& manifest) {
+    scan_start_time_ = MonotonicTime::clock::now();
+    owners_.clear();
+    for (const ClusterNode& node : manifest.nodes) {
+      const std::optional<DaemonProcess> process = DaemonProcess::Find(paths.GetNodeFile(node, ".pid"));
+      if (!process) continue;
+      for (const uint32_t inode : process->ListSocketInodes()) owners_.emplace(inode, node.name);
+    }
+  }
+
+  std::mutex mutex_;
+  MonotonicTime scan_start_time_;
+  std::map<uint32_t, std::string> owners_;
+};
+
 // Returns nullopt if the other end has closed, since its owner is then unknown.
 std::optional<std::string> IdentifySource(const ClusterPaths& paths, const ClusterManifest& manifest,
                                           const FileDescriptor& connection) {
   const std::optional<uint32_t> inode = FindPeerSocketInode(connection);
   if (!inode) return std::nullopt;
-  for (const ClusterNode& node : manifest.nodes) {
-    const std::optional<DaemonProcess> process = DaemonProcess::Find(paths.GetNodeFile(node, ".pid"));
-    if (process && process->HasSocket(*inode)) return node.name;
-  }
+  static SocketOwnerIndex& index = *new SocketOwnerIndex;  // Detached threads use it until the process ends.
+  if (std::optional<std::string> owner = index.FindOwner(paths, manifest, *inode)) return owner;
   return FindPeerSocketInode(connection) ? std::optional<std::string>(kExternalSource) : std::nullopt;
 }
 
@@ -164,10 +192,11 @@ class Relay {
       if (requests[index].revents == 0) continue;
       FileDescriptor client(accept(requests[index].fd, nullptr, nullptr));
       if (!client.IsOpen()) continue;
-      std::thread([paths = paths_, manifest = manifest_, links = links_, client = std::move(client),
-                   destination = routes_[index].destination, port = routes_[index].destination_port] {
+      TryStartDetachedThread([paths = paths_, manifest = manifest_, links = links_,
+                              client = std::move(client), destination = routes_[index].destination,
+                              port = routes_[index].destination_port] {
         RelayConnection(paths, *manifest, links, client, destination, port);
-      }).detach();
+      }).IgnoreError();  // The connection is closed.
     }
   }
 

@@ -56,8 +56,7 @@ GuardedMapping::GuardedMapping(std::span<uint8_t> bytes) : bytes_(bytes) {
   });
   const std::lock_guard lock(mappings_mutex);
   mappings.insert(this);
-  if (!has_limiter_thread)
-    has_limiter_thread = TryStartThread([] { std::thread(LimitResidentSize).detach(); }).ok();
+  if (!has_limiter_thread) has_limiter_thread = TryStartDetachedThread(LimitResidentSize).ok();
 }
 
 void GuardedMapping::LimitResidentSize() {
@@ -81,7 +80,7 @@ GuardedMapping::~GuardedMapping() {
     mappings.erase(this);
   }
   // After a guest's exit, this frees all of its memory, which would stall the event loop's other volumes.
-  if (!TryStartThread([this] { std::thread(UnmapInParts, bytes_).detach(); }).ok()) UnmapInParts(bytes_);
+  if (!TryStartDetachedThread([bytes = bytes_] { UnmapInParts(bytes); }).ok()) UnmapInParts(bytes_);
 }
 
 void GuardedMapping::HandleBusError(int signal_number, siginfo_t* information, void* /*context*/) {

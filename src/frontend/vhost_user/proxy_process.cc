@@ -84,10 +84,11 @@ absl::StatusOr<FileDescriptor> StartProxyProcess(const FileDescriptor& frontend_
   SW_RETURN_IF_ERROR(SendMessage(proxy_socket, MessageType::kProxyIdle, 0, ""));
   InheritedFiles files{DuplicateForProxy(frontend_socket), DuplicateForProxy(proxy_socket),
                        DuplicateForProxy(lock.Acquire())};
-  const absl::Status status =
-      std::ranges::all_of(files, &FileDescriptor::IsOpen)
-          ? TryStartThread([&] { std::thread(SpawnAndReapProxy, std::move(files), paths).detach(); })
-          : absl::ResourceExhaustedError("too many open files");
+  const absl::Status status = std::ranges::all_of(files, &FileDescriptor::IsOpen)
+                                  ? TryStartDetachedThread([files = std::move(files), paths]() mutable {
+                                      SpawnAndReapProxy(std::move(files), paths);
+                                    })
+                                  : absl::ResourceExhaustedError("too many open files");
   if (!status.ok()) spdlog::error("cannot start {}: {}", kProxyProgramName, status.ToString());
   return socket;
 }
