@@ -239,7 +239,8 @@ SectorSet ReplicaReader::SelectInheritedSectors(const Read& read, ByteRange rang
   read.ForEachRun(sectors, range, [&](ByteRange run) {
     ForEachPart(run, kBlockSize, [&](ByteRange block) {
       const uint64_t offset = AlignDown(state_.layout.GetDiskOffset(extent, block.offset), kBlockSize);
-      if (state_.split_blocks.FindKnownMarker(offset) == BlockMarker::kInherit)
+      if (state_.inherited_blocks.HasBlock(offset) ||
+          state_.split_blocks.FindKnownMarker(offset) == BlockMarker::kInherit)
         inherited_sectors |= read.SelectSectors(block);
     });
   });
@@ -280,6 +281,7 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
   for (; read.finished_part_count < read.parts.size(); ++read.finished_part_count) {
     Part& part = read.parts[read.finished_part_count];
     if (read.status.ok()) FinishPart(read, part);
+    if (read.status.ok() && (part.sectors & read.unresolved_sectors).any()) CacheInheritedBlocks(part);
     if (part.is_protected) state_.checksums.UnpinRange(GetDiskRange(part));
   }
   // After a deletion, a merge may have given the extents to a head that has overwritten them.
@@ -331,6 +333,24 @@ SectorSet ReplicaReader::VerifyPart(const Read& read, const Part& part, std::spa
         std::copy_n(new_data, kSectorSize, sector.data());
       });
   return inherited_sectors;
+}
+
+// The marker of a block in the write-back cache may be about to end.
+void ReplicaReader::CacheInheritedBlocks(const Part& part) {
+  const Layer* layer = FindOwnerLayer(GetDiskRange(part).offset);
+  if (layer == nullptr || layer->parent == nullptr ||
+      state_.extents.FindExtent(layer->number, part.range.offset) != part.extent)
+    return;
+  const uint64_t displacement = GetDiskRange(part).offset - part.range.offset;
+  const ByteRange nearby_range =
+      AlignOutward(part.range, std::min(kMaxTransferSize, state_.layout.extent_size));
+  for (const ByteRange range : state_.extents.GetValidRanges(layer->number, nearby_range)) {
+    ForEachPart({range.offset + displacement, range.length}, kBlockSize, [&](ByteRange block) {
+      if (state_.split_blocks.FindKnownMarker(block.offset) == BlockMarker::kInherit &&
+          state_.cache.IsRangeIdle(block))
+        state_.inherited_blocks.AddBlocks(block);
+    });
+  }
 }
 
 const Layer* ReplicaReader::FindTopLayer(const Read& read) const {

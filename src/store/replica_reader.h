@@ -111,6 +111,8 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
   void FinishPart(Read& read, Part& part) const;
   // Returns the sectors that have an `inherit` marker.
   SectorSet VerifyPart(const Read& read, const Part& part, std::span<uint8_t> data) const;
+  // Remembers the markers around `part`, whose checksums are still pinned.
+  void CacheInheritedBlocks(const Part& part);
   // Returns null if the layer is gone, or no longer has the contents that the read needs.
   const Layer* FindTopLayer(const Read& read) const;
   void FinishRead(ReadMap::iterator position);

@@ -41,6 +41,8 @@ void ZeroExtentPart(StoreState& state, ByteRange range, ExtentIndex extent) {
   const uint64_t unit_size = state.layout.GetUnitSize();
   const uint64_t valid_units = state.extents.GetValidUnits(extent);
   const ByteRange units = AlignInward(range, unit_size);
+  state.inherited_blocks.RemoveBlocks(
+      AlignOutward({state.layout.GetDiskOffset(extent, range.offset), range.length}, kBlockSize));
   ForEachRemainder(range, units, [&](ByteRange remainder) {
     if ((valid_units & GetRangeMask(remainder, unit_size)) == 0) return;
     state.split_blocks.WriteZeroes({state.layout.GetDiskOffset(extent, remainder.offset), remainder.length});
@@ -63,14 +65,25 @@ void WriteZeroMarkers(StoreState& state, const JournalRecord& record) {
   state.extents.AddValidUnits(record.extent, GetRangeMask(record.range, unit_size));
 }
 
-// Requires that the record's layer exists.
-void ApplyDataChange(StoreState& state, const JournalEntry& entry) {
+// The marked blocks of a root need no entry in the cache, since reads do not continue from there.
+void UpdateInheritedBlocks(StoreState& state, const Layer& layer, const JournalRecord& record) {
+  const uint64_t unit_size = state.layout.GetUnitSize();
+  const ByteRange blocks = AlignOutward(record.GetDiskRange(state.layout), kBlockSize);
+  state.inherited_blocks.RemoveBlocks(blocks);
+  if (layer.parent == nullptr) return;
+  ForEachRemainder(AlignOutward(blocks, unit_size), blocks, [&](ByteRange remainder) {
+    if (state.extents.FindOwner(remainder.offset) == 0) state.inherited_blocks.AddBlocks(remainder);
+  });
+}
+
+void ApplyDataChange(StoreState& state, const Layer& layer, const JournalEntry& entry) {
   const JournalRecord& record = entry.record;
-  if (record.HasExtent()) return ApplyWrite(state, entry);
-  if (record.type == RecordType::kWriteZeroMarkers) return WriteZeroMarkers(state, record);
-  ZeroRange(state, record.layer_number, record.range);
-  if (record.type == RecordType::kSetZeroBits &&
-      state.layers.FindLayer(record.layer_number)->parent != nullptr)
+  if (record.HasExtent() || record.type == RecordType::kWriteZeroMarkers) {
+    UpdateInheritedBlocks(state, layer, record);
+    return record.HasExtent() ? ApplyWrite(state, entry) : WriteZeroMarkers(state, record);
+  }
+  ZeroRange(state, layer.number, record.range);
+  if (record.type == RecordType::kSetZeroBits && layer.parent != nullptr)
     state.extents.AddValidUnits(record.extent, record.operand);
 }
 
@@ -150,9 +163,11 @@ void ApplyEntry(StoreState& state, const JournalEntry& entry) {
   }
   const auto position = state.replicas.find(record.replica_number);
   StoredReplica* replica = position == state.replicas.end() ? nullptr : &position->second;
-  if (record.ChangesData() && ((replica != nullptr && replica->head->number == record.layer_number) ||
-                               state.layers.FindLayer(record.layer_number) != nullptr))
-    ApplyDataChange(state, entry);
+  if (record.ChangesData()) {
+    const bool is_head = replica != nullptr && replica->head->number == record.layer_number;
+    if (const Layer* layer = is_head ? replica->head : state.layers.FindLayer(record.layer_number))
+      ApplyDataChange(state, *layer, entry);
+  }
   if (replica == nullptr) return;
   replica->last_write_sequence = std::max(replica->last_write_sequence, record.host_sequence);
   if (record.ChangesData() && record.host_sequence != 0) {

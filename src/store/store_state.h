@@ -6,6 +6,7 @@
 #include "store/bad_block_disk.h"
 #include "store/checksum_table.h"
 #include "store/extent_map.h"
+#include "store/inherited_block_cache.h"
 #include "store/intent_map.h"
 #include "store/journal_format.h"
 #include "store/layer_tree.h"
@@ -42,6 +43,7 @@ struct StoreState {
   SplitBlocks split_blocks;  // Every change of `cache` goes through it.
   std::map<ReplicaNumber, StoredReplica> replicas;
   LayerTree layers;
+  InheritedBlockCache inherited_blocks;
   ReplicaNumber last_replica_number = 0;    // Also of the layers.
   std::vector<LayerNumber> removed_owners;  // They may still have extents. A mount releases those too.
 
