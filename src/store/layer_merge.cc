@@ -173,7 +173,7 @@ void LayerMerge::FillChild(ByteRange range, const Buffer& data, const SectorSet&
     const ByteRange sector{range.offset + index * kSectorSize, kSectorSize};
     if (context_.state.device.poison().IsUnreadable(data.span().subspan(index * kSectorSize))) {
       unreadable_ranges_.Add(sector);
-    } else if (inherited_sectors[index]) {
+    } else if (inherited_sectors.Contains(sector.offset)) {
       handle.order.HasOverlap(sector) ? postponed_ranges_.Add(sector) : AppendRange(inherited_ranges, sector);
     }
   }

@@ -8,6 +8,9 @@
 namespace sidewinder {
 namespace {
 
+// The sectors of a layer above another are scattered. A longer gap costs more than a second disk operation.
+constexpr uint64_t kMaxLayerGapSize = 64 * kKiB;
+
 absl::StatusOr<Buffer> RejectPoison(const Poison& poison, uint64_t offset, absl::StatusOr<Buffer> data) {
   std::vector<ByteRange> damaged_ranges;
   std::vector<SectorChecksum> lost_checksums;
@@ -23,31 +26,13 @@ absl::StatusOr<Buffer> RejectPoison(const Poison& poison, uint64_t offset, absl:
 
 }  // namespace
 
-SectorSet ReplicaReader::Read::SelectSectors(ByteRange part) const {
-  return ~SectorSet() >> (kMaxTransferSize - part.length) / kSectorSize
-                             << (part.offset - range.offset) / kSectorSize;
-}
-
-template <typename Visitor>
-void ReplicaReader::Read::ForEachRun(const SectorSet& sectors, ByteRange part, Visitor visit) const {
-  const auto contains = [&](uint64_t offset) { return sectors[(offset - range.offset) / kSectorSize]; };
-  for (uint64_t offset = part.offset; offset < part.end(); offset += kSectorSize) {
-    const uint64_t start = offset;
-    while (offset < part.end() && contains(offset)) offset += kSectorSize;
-    if (start < offset) visit(ByteRange{start, offset - start});
-  }
-}
-
 void ReplicaReader::Read::ResolveSectors(ByteRange part, const uint8_t* source, bool is_top_layer) {
   if (output.empty()) output = Buffer::AllocateZeroed(range.length);
   uint8_t* destination = output.data() + (part.offset - range.offset);
   source == nullptr ? std::fill_n(destination, part.length, 0)
                     : std::copy_n(source, part.length, destination);
-  for (uint64_t offset = part.offset; offset < part.end(); offset += kSectorSize) {
-    const size_t index = (offset - range.offset) / kSectorSize;
-    unresolved_sectors[index] = false;
-    if (parent_sectors) (*parent_sectors)[index] = !is_top_layer;
-  }
+  unresolved_sectors.Remove(part);
+  if (parent_sectors) is_top_layer ? parent_sectors->Remove(part) : parent_sectors->Add(part);
 }
 
 void ReplicaReader::Read::OverrideSectors(const JournalEntry& entry) {
@@ -69,7 +54,9 @@ void ReplicaReader::Read::OverrideSectors(const JournalEntry& entry) {
 void ReplicaReader::Read::OverrideParts(ExtentIndex extent, ByteRange source_range, const uint8_t* source) {
   for (const Part& part : parts) {
     if (part.extent != extent || !part.range.Overlaps(source_range)) continue;
-    ForEachRun(part.sectors & unresolved_sectors, part.range.Intersect(source_range), [&](ByteRange run) {
+    SectorSet sectors = part.sectors;
+    sectors.Intersect(unresolved_sectors);
+    sectors.ForEachRun(source_range, [&](ByteRange run) {
       ResolveSectors(run, source + (run.offset - source_range.offset), part.is_top_layer);
     });
   }
@@ -81,12 +68,12 @@ void ReplicaReader::ReadRange(const Layer& layer, ByteRange range, TrafficClass 
   Read& read = position->second;
   if (layer.state == LayerState::kHead && mode != ReadMode::kInherited)
     read.replica_number = layer.replica_number;
-  read.unresolved_sectors = read.SelectSectors(range);
+  read.unresolved_sectors.Add(range);
   StartFirstRound(position, layer);
 }
 
 void ReplicaReader::ReadUnmergedSectors(const Layer& child, ByteRange range, UnmergedCallback callback) {
-  const auto sectors = std::make_shared<SectorSet>();
+  const auto sectors = std::make_shared<SectorSet>(range);
   const auto position =
       AddRead(child, range, TrafficClass::kBackground, ReadMode::kUnmerged,
               [sectors, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
@@ -95,7 +82,7 @@ void ReplicaReader::ReadUnmergedSectors(const Layer& child, ByteRange range, Unm
   Read& read = position->second;
   read.parent_sectors = sectors;
   state_.extents.ForEachExtent(child.parent->number, range, [&](ByteRange part, ExtentIndex extent) {
-    read.unresolved_sectors |= SelectValidSectors(read, part, extent);
+    AddValidSectors(part, extent, read.unresolved_sectors);
   });
   StartFirstRound(position, child);
 }
@@ -156,6 +143,7 @@ ReplicaReader::ReadMap::iterator ReplicaReader::AddRead(const Layer& layer, Byte
       reads_.emplace(std::piecewise_construct, std::tuple(layer.tree_number, range.offset), std::tuple());
   Read& read = position->second;
   read.range = range;
+  read.unresolved_sectors = SectorSet(range);
   read.layer_number = layer.number;
   read.traffic_class = traffic_class;
   read.mode = mode;
@@ -172,8 +160,9 @@ void ReplicaReader::StartFirstRound(ReadMap::iterator position, const Layer& top
 void ReplicaReader::StartRound(ReadMap::iterator position, const Layer& top_layer) {
   Read& read = position->second;
   const Layer* end_layer = read.mode == ReadMode::kUnmerged ? top_layer.parent->parent : nullptr;
+  read.last_page_index.reset();
   SectorSet unassigned_sectors = read.unresolved_sectors;
-  for (const Layer* layer = &top_layer; layer != end_layer && unassigned_sectors.any();
+  for (const Layer* layer = &top_layer; layer != end_layer && !unassigned_sectors.IsEmpty();
        layer = layer->parent) {
     const bool is_top_layer = layer == &top_layer;
     if (!is_top_layer || read.mode != ReadMode::kInherited) {
@@ -183,68 +172,67 @@ void ReplicaReader::StartRound(ReadMap::iterator position, const Layer& top_laye
     }
     if (layer->parent == nullptr) break;
     for (const ByteRange zeroed_range : ListZeroedRanges(state_.extents, *layer, read.range)) {
-      read.unresolved_sectors &= ~(unassigned_sectors & read.SelectSectors(zeroed_range));
-      unassigned_sectors &= read.unresolved_sectors;
+      unassigned_sectors.ForEachRun(zeroed_range,
+                                    [&](ByteRange run) { read.unresolved_sectors.Remove(run); });
+      unassigned_sectors.Remove(zeroed_range);
     }
   }
-  read.unresolved_sectors ^= unassigned_sectors;
+  read.unresolved_sectors.Remove(unassigned_sectors);
   for (Part& part : std::span(read.parts).subspan(read.finished_part_count)) StartPart(position, part);
 }
 
 void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent, const Layer& layer,
                              bool is_top_layer, SectorSet& unassigned_sectors) {
-  SectorSet sectors = SelectValidSectors(read, range, extent) & unassigned_sectors;
+  SectorSet sectors(read.range);
+  AddValidSectors(range, extent, sectors);
+  sectors.Intersect(unassigned_sectors);
   for (const Part& part : std::span(read.parts).first(read.finished_part_count)) {
-    if (part.extent == extent) sectors &= ~part.sectors;
+    if (part.extent == extent) sectors.Remove(part.sectors);
   }
-  if (sectors.none()) return;
+  if (sectors.IsEmpty()) return;
   const uint64_t displacement = state_.layout.GetDiskOffset(extent, range.offset) - range.offset;
   state_.cache.ForEachCachedRange(
       {range.offset + displacement, range.length}, [&](ByteRange disk_range, const uint8_t* data) {
         const ByteRange cached_range{disk_range.offset - displacement, disk_range.length};
-        if (!cached_range.Overlaps(range)) return;
-        read.ForEachRun(sectors, cached_range.Intersect(range), [&](ByteRange run) {
+        sectors.ForEachRun(cached_range, [&](ByteRange run) {
           read.ResolveSectors(run, data + (run.offset - cached_range.offset), is_top_layer);
         });
       });
-  sectors &= read.unresolved_sectors;
+  sectors.Intersect(read.unresolved_sectors);
   if (layer.parent != nullptr && read.mode != ReadMode::kReloadChecksums)
-    sectors ^= SelectInheritedSectors(read, range, extent, sectors);
-  unassigned_sectors &= read.unresolved_sectors & ~sectors;
-  uint64_t start = range.end();
-  uint64_t end = range.offset;
-  read.ForEachRun(sectors, range, [&](ByteRange run) {
-    start = std::min(start, run.offset);
-    end = run.end();
+    RemoveInheritedSectors(extent, sectors);
+  unassigned_sectors.Intersect(read.unresolved_sectors);
+  unassigned_sectors.Remove(sectors);
+  const uint64_t max_gap = layer.parent == nullptr ? kMaxTransferSize : kMaxLayerGapSize;
+  const size_t first_index = read.parts.size();
+  sectors.ForEachRun([&](ByteRange run) {
+    if (read.parts.size() == first_index || run.offset - read.parts.back().range.end() > max_gap)
+      read.parts.push_back(
+          {run, SectorSet(read.range), extent, state_.extents.IsProtected(extent), is_top_layer});
+    Part& part = read.parts.back();
+    part.range.length = run.end() - part.range.offset;
+    part.sectors.Add(run);
   });
-  if (start < end)
-    read.parts.push_back(
-        {{start, end - start}, sectors, extent, state_.extents.IsProtected(extent), is_top_layer});
 }
 
-SectorSet ReplicaReader::SelectValidSectors(const Read& read, ByteRange range, ExtentIndex extent) const {
+void ReplicaReader::AddValidSectors(ByteRange range, ExtentIndex extent, SectorSet& sectors) const {
   const uint64_t unit_size = state_.layout.GetUnitSize();
   const uint64_t extent_start = AlignDown(range.offset, state_.layout.extent_size);
-  SectorSet sectors;
   ForEachBitRun(state_.extents.GetValidUnits(extent) & GetRangeMask(range, unit_size), unit_size,
                 [&](ByteRange run) {
-                  sectors |= read.SelectSectors(range.Intersect({extent_start + run.offset, run.length}));
+                  sectors.Add(range.Intersect({extent_start + run.offset, run.length}));
                 });
-  return sectors;
 }
 
-SectorSet ReplicaReader::SelectInheritedSectors(const Read& read, ByteRange range, ExtentIndex extent,
-                                                const SectorSet& sectors) const {
-  SectorSet inherited_sectors;
-  read.ForEachRun(sectors, range, [&](ByteRange run) {
+void ReplicaReader::RemoveInheritedSectors(ExtentIndex extent, SectorSet& sectors) const {
+  sectors.ForEachRun([&](ByteRange run) {
     ForEachPart(run, kBlockSize, [&](ByteRange block) {
       const uint64_t offset = AlignDown(state_.layout.GetDiskOffset(extent, block.offset), kBlockSize);
       if (state_.inherited_blocks.HasBlock(offset) ||
           state_.split_blocks.FindKnownMarker(offset) == BlockMarker::kInherit)
-        inherited_sectors |= read.SelectSectors(block);
+        sectors.Remove(block);
     });
   });
-  return inherited_sectors;
 }
 
 ByteRange ReplicaReader::GetDiskRange(const Part& part) const {
@@ -265,6 +253,7 @@ void ReplicaReader::StartPart(ReadMap::iterator position, Part& part) {
   if (!part.is_protected) return;
   const bool reloads_pages = position->second.mode == ReadMode::kReloadChecksums;
   state_.checksums.PinRange(GetDiskRange(part), reloads_pages, [&](uint64_t page_index) {
+    if (std::exchange(position->second.last_page_index, page_index) == page_index) return;
     CountRareBranch("store.checksum_page_loaded");
     ++position->second.pending_count;
     state_.checksums.LoadPage(
@@ -281,42 +270,41 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
   for (; read.finished_part_count < read.parts.size(); ++read.finished_part_count) {
     Part& part = read.parts[read.finished_part_count];
     if (read.status.ok()) FinishPart(read, part);
-    if (read.status.ok() && (part.sectors & read.unresolved_sectors).any()) CacheInheritedBlocks(part);
     if (part.is_protected) state_.checksums.UnpinRange(GetDiskRange(part));
   }
   // After a deletion, a merge may have given the extents to a head that has overwritten them.
   const Layer* layer = FindTopLayer(read);
   if (layer == nullptr && read.mode != ReadMode::kInherited)
     read.status.Update(absl::NotFoundError("the replica or snapshot was deleted during the read"));
-  if (layer != nullptr && read.status.ok() && read.unresolved_sectors.any()) {
+  if (layer != nullptr && read.status.ok() && !read.unresolved_sectors.IsEmpty()) {
     CountRareBranch("store.read_continued_in_parent");
     StartRound(position, *layer);
   }
   if (read.pending_count == 0) FinishRead(position);
 }
 
-void ReplicaReader::FinishPart(Read& read, Part& part) const {
+void ReplicaReader::FinishPart(Read& read, Part& part) {
   Buffer data = std::exchange(part.blocks, {}).Slice(part.range.offset % kBlockSize, part.range.length);
-  SectorSet sectors = part.sectors & read.unresolved_sectors;
-  if (part.is_protected) sectors &= ~VerifyPart(read, part, data.span());
-  if (read.output.empty() && !read.parent_sectors && sectors.count() * kSectorSize == read.range.length) {
+  SectorSet sectors = part.sectors;
+  if (part.is_protected) VerifyPart(part, data.span(), sectors);
+  if (sectors != part.sectors) CacheInheritedBlocks(part);
+  sectors.Intersect(read.unresolved_sectors);
+  sectors.ForEachRun([&](ByteRange run) {
+    if (run != read.range || !read.output.empty() || read.parent_sectors)
+      return read.ResolveSectors(run, data.data() + (run.offset - part.range.offset), part.is_top_layer);
     read.output = std::move(data);
-    read.unresolved_sectors.reset();
-    return;
-  }
-  read.ForEachRun(sectors, part.range, [&](ByteRange run) {
-    read.ResolveSectors(run, data.data() + (run.offset - part.range.offset), part.is_top_layer);
+    read.unresolved_sectors.Remove(run);
   });
 }
 
-SectorSet ReplicaReader::VerifyPart(const Read& read, const Part& part, std::span<uint8_t> data) const {
-  const auto get_offset = [&](std::span<uint8_t> sectors) -> uint64_t {
-    return part.range.offset + (sectors.data() - data.data());
+void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data, SectorSet& sectors) const {
+  const auto get_offset = [&](std::span<uint8_t> bytes) -> uint64_t {
+    return part.range.offset + (bytes.data() - data.data());
   };
-  SectorSet inherited_sectors;
-  const auto handle_marker = [&](std::span<uint8_t> sectors, BlockMarker marker) {
-    if (marker == BlockMarker::kZero) return static_cast<void>(std::ranges::fill(sectors, 0));
-    inherited_sectors |= read.SelectSectors({get_offset(sectors), sectors.size()});
+  const auto handle_marker = [&](std::span<uint8_t> bytes, BlockMarker marker) {
+    if (marker == BlockMarker::kZero) return static_cast<void>(std::ranges::fill(bytes, 0));
+    const ByteRange range{get_offset(bytes), bytes.size()};
+    if (range.Overlaps(part.range)) sectors.Remove(range.Intersect(part.range));
   };
   state_.checksums.VerifySectors(
       GetDiskRange(part), data, handle_marker, [&](std::span<uint8_t> sector, SectorChecksum checksum) {
@@ -332,7 +320,6 @@ SectorSet ReplicaReader::VerifyPart(const Read& read, const Part& part, std::spa
         CountRareBranch("store.read_during_direct_write");
         std::copy_n(new_data, kSectorSize, sector.data());
       });
-  return inherited_sectors;
 }
 
 // The marker of a block in the write-back cache may be about to end.

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <bitset>
 #include <functional>
 
 #include "store/mutation.h"
+#include "store/sector_set.h"
 
 namespace sidewinder {
 
@@ -14,9 +14,6 @@ enum class ReadMode : uint8_t {
   kInherited,  // Ignores the layer's own extents.
   kUnmerged,   // See ReadUnmergedSectors.
 };
-
-// One bit per sector of a read.
-using SectorSet = std::bitset<kMaxTransferSize / kSectorSize>;
 
 // Reads a layer. A round takes each sector from the nearest layer that has its unit: from the cache, or from
 // the disk together with any missing checksums. Sectors that turn out to have an `inherit` marker take
@@ -56,11 +53,6 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
     Buffer blocks;
   };
   struct Read {
-    // The sectors of `part`, which lies in `range`.
-    SectorSet SelectSectors(ByteRange part) const;
-    // Calls `visit` with the range of each run of `sectors` in `part`.
-    template <typename Visitor>
-    void ForEachRun(const SectorSet& sectors, ByteRange part, Visitor visit) const;
     // Makes `source` the result for `part`, whatever the disk returns. Null stands for zeroes.
     void ResolveSectors(ByteRange part, const uint8_t* source, bool is_top_layer = true);
     void OverrideSectors(const JournalEntry& entry);
@@ -78,6 +70,7 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
     size_t finished_part_count = 0;  // Of the earlier rounds.
     Buffer output;  // Empty until something is copied, since most reads return the disk's buffer.
     SectorSet unresolved_sectors;
+    std::optional<uint64_t> last_page_index;  // The checksum page that this round has requested last.
     absl::Status status;
     int pending_count = 0;
   };
@@ -102,15 +95,14 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
   // Removes the sectors that `extent` has, or may have, from `unassigned_sectors`.
   void PlanPart(Read& read, ByteRange range, ExtentIndex extent, const Layer& layer, bool is_top_layer,
                 SectorSet& unassigned_sectors);
-  SectorSet SelectValidSectors(const Read& read, ByteRange range, ExtentIndex extent) const;
-  // Those of `sectors` whose `inherit` marker is in memory.
-  SectorSet SelectInheritedSectors(const Read& read, ByteRange range, ExtentIndex extent,
-                                   const SectorSet& sectors) const;
+  void AddValidSectors(ByteRange range, ExtentIndex extent, SectorSet& sectors) const;
+  // Removes the sectors that are known to have an `inherit` marker in `extent`.
+  void RemoveInheritedSectors(ExtentIndex extent, SectorSet& sectors) const;
   void StartPart(ReadMap::iterator position, Part& part);
   void HandleCompletion(ReadMap::iterator position, const absl::Status& status);
-  void FinishPart(Read& read, Part& part) const;
-  // Returns the sectors that have an `inherit` marker.
-  SectorSet VerifyPart(const Read& read, const Part& part, std::span<uint8_t> data) const;
+  void FinishPart(Read& read, Part& part);
+  // Removes those with an `inherit` marker from `sectors`.
+  void VerifyPart(const Part& part, std::span<uint8_t> data, SectorSet& sectors) const;
   // Remembers the markers around `part`, whose checksums are still pinned.
   void CacheInheritedBlocks(const Part& part);
   // Returns null if the layer is gone, or no longer has the contents that the read needs.
