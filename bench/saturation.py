@@ -19,10 +19,11 @@ from harness.reference_scenario import add_scenario_arguments, start_reference_s
 from harness.saturation_report import add_result, save_plot
 from harness.saturation_run import SaturationResult, SaturationRun, start_quiet_load
 
-# Each segment has an extent, and so a checksum page, of its own.
+# Each segment has an extent of 2 MiB, and so a checksum page, of its own.
 SEGMENT_SIZE = 32 << 10
 CACHED_CHECKSUM_PAGE_COUNT = 8192  # Of a disk with under 1.3 TiB of data.
-WRITES_PER_CHECKSUM_PASS = 40_000  # About this many reference writes fill a quarter of a disk's checksum log.
+# Disk format 4 updates its checksum pages after about this many reference writes. Format 5 does so steadily.
+WRITES_PER_CHECKSUM_PASS = 40_000
 
 
 def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Namespace:
@@ -41,7 +42,7 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--metadata-factor", type=float, default=2,
                         help="checksum pages of the frozen server's disks, relative to their caches")
     parser.add_argument("--pass-count", type=float, default=2,
-                        help="C is measured over this many checksum passes of that server's mean disk")
+                        help="C is measured over this many format 4 passes of that server's mean disk")
     parser.add_argument("--max-capacity-seconds", type=float, default=120, help="bounds that measurement")
     parser.add_argument("--steady-seconds", type=float, default=10, help="of the other fault-free phases")
     parser.add_argument("--freeze-seconds", type=float, default=4, help="length of each freeze")

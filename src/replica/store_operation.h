@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/frame.h"
+#include "protocol/messages.h"
 #include "replica/local_replica.h"
 
 namespace sidewinder {
@@ -31,7 +32,9 @@ void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Cal
   };
   if (header.IsProtection()) return store.ProtectRange(replica.id(), header.range(), std::move(finish_write));
   replica.RecordWrite(header.range(), header.sequence);
-  const StoreWriteOptions options{header.sequence, traffic_class};
+  // No guest reads an out-of-sync replica, and its resync repeats each write that did not finish.
+  const bool is_out_of_sync = !IsInSync(replica.metadata().record(), replica.id());
+  const StoreWriteOptions options{header.sequence, traffic_class, /*tolerates_torn_blocks=*/is_out_of_sync};
   if (header.IsUnreadableWrite()) {
     store.WriteUnreadable(replica.id(), header.range(), options, std::move(finish_write));
   } else if (header.type == FrameType::kWrite) {

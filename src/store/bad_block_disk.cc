@@ -191,7 +191,10 @@ void BadBlockDisk::ReadPreservedSectors(uint64_t offset, const Buffer& block, Tr
           if (poison_.IsUnreadable(block.span().subspan(position)))
             std::copy_n(original->data() + position, kSectorSize, block.data() + position);
         }
-        if (original.ok()) incomplete_offsets_.erase(offset);
+        if (original.ok()) {
+          incomplete_offsets_.erase(offset);
+          std::ranges::copy(ComputeSectorChecksums(original->span()), original_checksums_[offset].begin());
+        }
         done();
       });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "absl/container/btree_set.h"
+#include "store/block_checksums.h"
 #include "store/poison.h"
 #include "store/remap_table.h"
 
@@ -36,6 +37,11 @@ class BadBlockDisk final : public Disk {
   // Makes one attempt to read the block at `offset` from where it was before it moved.
   void ReadOriginalBlock(uint64_t offset, TrafficClass traffic_class, ResultCallback<Buffer> callback) {
     device_.Read({offset, kBlockSize}, traffic_class, std::move(callback));
+  }
+  // The sector checksums of the original of the preserved block at `offset`, if a read has merged it.
+  const BlockChecksums* FindOriginalChecksums(uint64_t offset) const {
+    const auto entry = original_checksums_.find(offset);
+    return entry == original_checksums_.end() ? nullptr : &entry->second;
   }
   // See Store::Probe.
   void Probe(ProbeKind kind, StatusCallback callback);
@@ -75,6 +81,7 @@ class BadBlockDisk final : public Disk {
   std::array<bool, 2> uses_alternate_probe_block_{};
   absl::btree_set<uint64_t> incomplete_offsets_;
   absl::btree_set<uint64_t> diverted_offsets_;
+  absl::btree_map<uint64_t, BlockChecksums> original_checksums_;
   // Both are by device offset. Concurrent writes of one bad block share its replacement.
   absl::btree_set<uint64_t> unreadable_offsets_;
   absl::btree_map<uint64_t, uint64_t> replacement_offsets_;

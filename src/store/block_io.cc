@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxBlocksPerRun = 64;
 // Updates run beside guest requests, so their operations are small.
-constexpr size_t kMaxBlocksPerUpdate = 8;
+constexpr size_t kMaxBlocksPerUpdate = 32;
 constexpr size_t kRunsPerFlush = 128;
 
 struct BlockRun {

@@ -180,7 +180,6 @@ absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& st
     for (ExtentIndex extent = run.offset; extent < run.end(); ++extent) extents.push_back(extent);
   });
   if (!fits_on_disk || extents.size() != state.area.GetRequiredExtentCount() ||
-      log_block_count > state.area.log_block_count() ||
       (digest_count != 0 && digest_count != log_block_count) ||
       checkpoint.checksum_log_generation() > kMaxLogGeneration) {
     return absl::DataLossError(
@@ -189,12 +188,23 @@ absl::Status DecodeReservedArea(const pb::Checkpoint& checkpoint, StoreState& st
   }
   state.area.SetExtents(std::move(extents));
   state.device.remap_table().AddSpareBlocks(state.area);
+  const ConversionProgress progress{checkpoint.converted_page_count(), checkpoint.released_page_count()};
+  if (log_block_count > state.area.GetLogBlockCount() ||
+      progress.converted_page_count > state.area.GetBlockPageCount() ||
+      progress.released_page_count > progress.converted_page_count) {
+    return absl::DataLossError(
+        fmt::format("the checkpoint's checksum table is invalid: log_block_count={} converted_page_count={} "
+                    "released_page_count={}",
+                    log_block_count, progress.converted_page_count, progress.released_page_count));
+  }
+  state.checksums.SetConversionProgress(progress);
   return absl::OkStatus();
 }
 
 void EncodeLogPosition(const StoreState& state, pb::Checkpoint& checkpoint) {
-  const auto& [first_block, end_block, digests] = state.checksums.GetLogPosition();
-  const uint64_t capacity = std::max<uint64_t>(state.area.log_block_count(), 1);
+  const auto& [first_block, end_block, small_log_end_block, digests] = state.checksums.GetLogPosition();
+  const uint64_t capacity = std::max<uint64_t>(state.area.small_log_block_count(), 1);
+  checkpoint.set_small_log_end_block(small_log_end_block);
   checkpoint.set_checksum_log_generation(first_block / capacity);
   checkpoint.set_checksum_log_first_index(first_block % capacity);
   checkpoint.set_checksum_log_block_count(end_block - first_block);
@@ -204,6 +214,10 @@ void EncodeLogPosition(const StoreState& state, pb::Checkpoint& checkpoint) {
   checkpoint.set_version_table_block_count(summary.block_count);
   checkpoint.mutable_version_table_sums()->Assign(summary.version_sums.begin(), summary.version_sums.end());
   checkpoint.set_page_version_limit(summary.version_limit);
+  // So does the kind of page that has them.
+  const ConversionProgress progress = state.checksums.GetConversionProgress();
+  checkpoint.set_converted_page_count(progress.converted_page_count);
+  checkpoint.set_released_page_count(progress.released_page_count);
 }
 
 pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& options) {
@@ -223,7 +237,7 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
                                      std::min(state.area.GetVersionBlockCount(), kMaxVersionSumCount);
   const uint64_t other_size = EncodeLayers(state, checkpoint) + version_sum_count * kVersionSumSize +
                               checkpoint.reserved_extent_runs_size() / 2 * kRunSize +
-                              state.area.log_block_count() * sizeof(uint32_t) +
+                              state.area.GetLogBlockCount() * sizeof(uint32_t) +
                               state.layout.GetMaxRetainedBlockCount() * kRetainedBlockSize;
   const ListLimits limits =
       ChooseListLimits(state, kCheckpointBytesPerReplica * state.layout.max_replica_count - other_size);
@@ -358,7 +372,10 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
     state.has_retained_sectors = !state.last_checkpoint.retained_sectors().empty();
     CommitCheckpoint(state, [self = shared_from_this()] {
       self->finished_step_count = 4;
-      CommitCheckpoint(self->state, std::move(self->on_durable));
+      CommitCheckpoint(self->state, [self] {
+        self->state.checksums.FinishCheckpoint(self->state.last_checkpoint.converted_page_count());
+        self->on_durable();
+      });
     });
   }
 
@@ -425,10 +442,12 @@ absl::Status LoadCheckpoint(StoreState& state) {
 
 ChecksumLogPosition DecodeLogPosition(const StoreState& state) {
   const pb::Checkpoint& checkpoint = state.last_checkpoint;
-  const uint64_t first_block = checkpoint.checksum_log_generation() * state.area.log_block_count() +
+  const uint64_t first_block = checkpoint.checksum_log_generation() * state.area.small_log_block_count() +
                                checkpoint.checksum_log_first_index();
+  const uint64_t end_block = first_block + checkpoint.checksum_log_block_count();
   return {first_block,
-          first_block + checkpoint.checksum_log_block_count(),
+          end_block,
+          checkpoint.has_small_log_end_block() ? checkpoint.small_log_end_block() : end_block,
           {checkpoint.checksum_log_digests().begin(), checkpoint.checksum_log_digests().end()}};
 }
 

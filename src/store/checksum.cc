@@ -48,15 +48,19 @@ SectorChecksum ComputeSectorChecksum(std::span<const uint8_t> sector) {
 
 SectorChecksums ComputeSectorChecksums(std::span<const uint8_t> sectors) {
   SectorChecksums checksums(sectors.size() / kSectorSize);
-  ForEachSectorChecksum(sectors, [&](size_t index, SectorChecksum checksum) { checksums[index] = checksum; });
+  ComputeSectorChecksums(sectors, checksums);
   return checksums;
 }
 
+void ComputeSectorChecksums(std::span<const uint8_t> sectors, std::span<SectorChecksum> checksums) {
+  ForEachSectorChecksum(sectors, [&](size_t index, SectorChecksum checksum) { checksums[index] = checksum; });
+}
+
 void ForEachMismatchedSector(std::span<uint8_t> sectors, std::span<const SectorChecksum> checksums,
-                             absl::FunctionRef<void(std::span<uint8_t>)> visit, SectorChecksum ignored_bits) {
+                             absl::FunctionRef<void(std::span<uint8_t>)> visit) {
   ForEachSectorChecksum(sectors.first(checksums.size() * kSectorSize),
                         [&](size_t index, SectorChecksum checksum) {
-                          if (((checksum ^ checksums[index]) & ~ignored_bits) != 0)
+                          if (checksum != checksums[index])
                             visit(sectors.subspan(index * kSectorSize, kSectorSize));
                         });
 }

@@ -27,11 +27,10 @@ inline constexpr SectorChecksum kUnknownChecksum = 0;
 
 SectorChecksum ComputeSectorChecksum(std::span<const uint8_t> sector);
 SectorChecksums ComputeSectorChecksums(std::span<const uint8_t> sectors);
-// Calls `visit` with each of the first `checksums.size()` sectors that does not have its checksum. The
-// comparison leaves out `ignored_bits`.
+void ComputeSectorChecksums(std::span<const uint8_t> sectors, std::span<SectorChecksum> checksums);
+// Calls `visit` with each of the first `checksums.size()` sectors that does not have its checksum.
 void ForEachMismatchedSector(std::span<uint8_t> sectors, std::span<const SectorChecksum> checksums,
-                             absl::FunctionRef<void(std::span<uint8_t>)> visit,
-                             SectorChecksum ignored_bits = 0);
+                             absl::FunctionRef<void(std::span<uint8_t>)> visit);
 
 template <typename Value>
 Value LoadValue(std::span<const uint8_t> bytes, size_t offset) {

@@ -14,12 +14,14 @@ DiskArea FindHeaderArea(uint64_t offset) {
 
 // The offsets of the reserved area's blocks rise with their indexes.
 DiskArea FindExtentArea(const StoreLayout& layout, const ReservedArea& area, uint64_t offset) {
-  if (!area.IsAllocated() || offset < area.GetChecksumPageOffset(0)) return DiskArea::kData;
+  if (!area.IsAllocated() || offset < area.GetSlotOffset(0)) return DiskArea::kData;
   const ExtentIndex extent = (offset - layout.GetExtentOffset(0)) / layout.extent_size;
   if (!std::ranges::binary_search(area.extents(), extent)) return DiskArea::kData;
-  if (offset <= area.GetChecksumPageOffset((layout.GetDataSize() - 1) / kDataSizePerChecksumPage))
-    return DiskArea::kChecksumPages;
-  if (offset < area.GetLogBlockOffset(0, 0)) return DiskArea::kExtentTable;
+  if (offset >= area.GetLogBlockOffset(0, 0) &&
+      offset <= area.GetLogBlockOffset(1, area.GetLogBlockCount() - 1))
+    return DiskArea::kChecksumLog;
+  if (offset <= area.GetSlotOffset(area.GetSectorPageCount() - 1)) return DiskArea::kChecksumPages;
+  if (offset < area.GetSmallLogBlockOffset(0, 0)) return DiskArea::kExtentTable;
   return offset < area.GetSpareBlockOffset(0) ? DiskArea::kChecksumLog : DiskArea::kData;
 }
 

@@ -78,6 +78,14 @@ class ExtentMap {
   bool IsOffsetProtected(uint64_t disk_offset) const {
     return IsProtected((disk_offset - layout_.GetExtentOffset(0)) / layout_.extent_size);
   }
+  // Also true in a unit that AddChecksummedUnits has recorded.
+  bool IsOffsetChecksummed(uint64_t disk_offset) const {
+    if (IsOffsetProtected(disk_offset)) return true;
+    const uint64_t offset = disk_offset - layout_.GetExtentOffset(0);
+    const auto units = checksummed_units_.find(offset / layout_.extent_size);
+    return units != checksummed_units_.end() &&
+           (units->second >> offset / layout_.GetUnitSize() % kUnitsPerExtent & 1) != 0;
+  }
   void SetProtected(ExtentIndex extent, bool is_protected);
   // Records that `units` of an unprotected extent have checksums, and protects it once all valid units do.
   void AddChecksummedUnits(ExtentIndex extent, uint64_t units);

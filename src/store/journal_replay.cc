@@ -15,7 +15,16 @@ void AddIntent(const JournalRecord& record, IntentMap& intent) {
   intent.AddRange(intent.min_unit_size() == kSectorSize ? record.range : record.GetIntentRange(), 0);
 }
 
-// The valid sectors that a torn write has reached get their new checksums. The others keep their old ones.
+void KeepChecksumsOfDirectWrites(StoreState& state, const std::vector<JournalEntry>& entries) {
+  for (const JournalEntry& entry : entries) {
+    const RecordType type = entry.record.type;
+    if ((type == RecordType::kDirectWrite || type == RecordType::kRelocation) && !entry.checksums.empty())
+      state.split_blocks.KeepReplayedChecksums(entry.record.GetDiskRange(state.layout), entry.checksums);
+  }
+}
+
+// The valid sectors that a torn write has reached are written again. If a block has both those and others,
+// its entry may fail to verify the others, which then become poison.
 void ApplyTornWrite(StoreState& state, const JournalEntry& entry, const Buffer& data) {
   const JournalRecord& record = entry.record;
   if (state.extents.FindExtent(record.layer_number, record.range.offset) != record.extent) return;
@@ -151,6 +160,7 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
           {record.range, record.host_sequence, record.IsDiscard()});
     }
   }
+  KeepChecksumsOfDirectWrites(state, entries_);
   for (auto& [replica_number, replica] : state.replicas) {
     if (intact_sequences.contains(replica_number)) {
       replica.intact_write_sequence =

@@ -442,6 +442,7 @@ absl::Status JournaledStore::PlanData(const Request& request, Mutation& mutation
   }
   mutation.range = request.range;
   mutation.traffic_class = request.options.traffic_class;
+  mutation.tolerates_torn_blocks = request.options.tolerates_torn_blocks;
   if (request.type == RecordType::kWrite) {
     partial_discards_.RemoveRange(mutation.handle->layer_number, request.range);
     PlanWrite(*state_, relocations_, request.data, request.options.sequence, pipeline_.AcceptsDirectWrites(),

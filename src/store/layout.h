@@ -31,8 +31,11 @@ inline constexpr uint64_t kUnitsPerExtent = 64;
 inline constexpr uint32_t kTableEntriesPerSector = 31;
 inline constexpr uint32_t kTableEntriesPerPage = kTableEntriesPerSector * (kBlockSize / kSectorSize);
 
-inline constexpr uint64_t kDataSizePerChecksumPage = kBlockSize / sizeof(uint32_t) * kSectorSize;
-// The version table has one entry per checksum page.
+// The checksum table consists of block pages. Formats 2 to 4 have sector pages, until they are converted.
+inline constexpr uint64_t kDataSizePerSectorPage = kBlockSize / sizeof(uint32_t) * kSectorSize;
+inline constexpr uint64_t kDataSizePerBlockPage = kBlockSize / sizeof(uint64_t) * kBlockSize;
+inline constexpr uint64_t kSectorPagesPerBlockPage = kDataSizePerBlockPage / kDataSizePerSectorPage;
+// The version table has one entry per slot of the checksum table.
 inline constexpr uint64_t kVersionsPerSector = 126;
 inline constexpr uint64_t kVersionsPerBlock = kVersionsPerSector * (kBlockSize / kSectorSize);
 

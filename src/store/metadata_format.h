@@ -11,7 +11,7 @@
 namespace sidewinder {
 
 inline constexpr uint64_t kStoreMagic = 0x52444e5745444953;  // "SIDEWNDR"
-inline constexpr uint32_t kStoreFormatVersion = 4;
+inline constexpr uint32_t kStoreFormatVersion = 5;
 inline constexpr uint64_t kStoreFeatures = 0b1011;  // See pb::Superblock::incompatible_features.
 
 // Precedes a serialized message. The checksum covers the rest of the header and the message.

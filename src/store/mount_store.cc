@@ -297,7 +297,10 @@ class Mount {
     state_->extents.allocator().StartCheckpoint();
     WriteCheckpoint(*state_, {.write_back_concurrency = kWriteBackConcurrency}, [this] {
       state_->extents.allocator().FinishCheckpoint();
-      callback_(std::make_unique<JournaledStore>(loop_, std::move(state_)));
+      ChecksumTable& checksums = state_->checksums;
+      auto store = std::make_unique<JournaledStore>(loop_, std::move(state_));
+      checksums.StartBackgroundWork();
+      callback_(std::move(store));
     });
   }
 

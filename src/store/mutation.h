@@ -39,7 +39,8 @@ struct Mutation {
   TrafficClass traffic_class = TrafficClass::kMetadata;
   StatusCallback callback;  // Null after a failure.
   absl::InlinedVector<JournalEntry, 1> entries;
-  bool writes_records_first = false;  // The direct writes overwrite valid data.
+  bool tolerates_torn_blocks = false;  // See StoreWriteOptions.
+  bool writes_records_first = false;   // The direct writes overwrite valid data.
   bool is_layer_copy = false;  // It fills or repairs a layer, so it has no replica, sequence or intent.
 
   // The progress in MutationPipeline.

@@ -81,7 +81,7 @@ absl::Status ValidatePartlyWrittenBlocks(const StoreState& state) {
 void LoadPartlyWrittenBlocks(StoreState& state) {
   DecodeSplitBlocks(state, [&](uint64_t offset, std::span<const SectorChecksum> checksums) {
     CountRareBranch("store.split_block_loaded");
-    state.checksums.SetKnownChecksums(offset, checksums);
+    state.checksums.OverrideChecksums(offset, checksums);
   });
   for (const pb::Checkpoint::Sectors& sectors : state.last_checkpoint.retained_sectors()) {
     if (state.extents.FindOwner(sectors.offset()) == 0) continue;

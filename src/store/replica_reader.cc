@@ -284,9 +284,9 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
 }
 
 void ReplicaReader::FinishPart(Read& read, Part& part) {
-  Buffer data = std::exchange(part.blocks, {}).Slice(part.range.offset % kBlockSize, part.range.length);
   SectorSet sectors = part.sectors;
-  if (part.is_protected) VerifyPart(part, data.span(), sectors);
+  if (part.is_protected) VerifyPart(part, part.blocks.span(), sectors);
+  Buffer data = std::exchange(part.blocks, {}).Slice(part.range.offset % kBlockSize, part.range.length);
   if (sectors != part.sectors) CacheInheritedBlocks(part);
   sectors.Intersect(read.unresolved_sectors);
   sectors.ForEachRun([&](ByteRange run) {
@@ -299,15 +299,16 @@ void ReplicaReader::FinishPart(Read& read, Part& part) {
 
 void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data, SectorSet& sectors) const {
   const auto get_offset = [&](std::span<uint8_t> bytes) -> uint64_t {
-    return part.range.offset + (bytes.data() - data.data());
+    return AlignDown(part.range.offset, kBlockSize) + (bytes.data() - data.data());
   };
   const auto handle_marker = [&](std::span<uint8_t> bytes, BlockMarker marker) {
     if (marker == BlockMarker::kZero) return static_cast<void>(std::ranges::fill(bytes, 0));
     const ByteRange range{get_offset(bytes), bytes.size()};
     if (range.Overlaps(part.range)) sectors.Remove(range.Intersect(part.range));
   };
+  const ByteRange blocks = AlignOutward(GetDiskRange(part), kBlockSize);
   state_.checksums.VerifySectors(
-      GetDiskRange(part), data, handle_marker, [&](std::span<uint8_t> sector, SectorChecksum checksum) {
+      blocks, data, handle_marker, [&](std::span<uint8_t> sector, SectorChecksum checksum) {
         const uint8_t* new_data = FindDirectWrite(part.extent, get_offset(sector));
         if (new_data == nullptr) {
           const Poison& poison = state_.device.poison();

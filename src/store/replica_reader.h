@@ -84,7 +84,8 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
   // Calls `visit` with each read in flight that may overlap `range`.
   template <typename Visitor>
   void ForEachNearbyRead(LayerNumber tree_number, ByteRange range, Visitor visit);
-  // A read in flight may have fetched the ignored data, which the checksums that replace the marker reject.
+  // A read in flight may have fetched the block before its write in place, which the block's new entry
+  // rejects.
   void HandleMarkerResolved(ByteRange disk_range, const uint8_t* data);
 
   // The steps of a read.

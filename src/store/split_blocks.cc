@@ -50,15 +50,15 @@ void SplitBlocks::WriteSectors(ByteRange range, const Buffer& blocks,
   const auto select_checksums = [&](ByteRange part) {
     return checksums.subspan((part.offset - range.offset) / kSectorSize, part.length / kSectorSize);
   };
-  const bool can_split = !range.IsAligned(kBlockSize) && extents_.IsOffsetProtected(range.offset);
-  const ByteRange unsplit_range = can_split ? AlignInward(range, kBlockSize) : range;
+  const ByteRange whole_blocks = AlignInward(range, kBlockSize);
   uint64_t split_mask = 0;
-  ForEachRemainder(range, unsplit_range, [&](ByteRange part) {
+  ForEachRemainder(range, whole_blocks, [&](ByteRange part) {
+    if (!extents_.IsOffsetChecksummed(part.offset)) return EraseSplitBlocks(AlignOutward(part, kBlockSize));
     if (SplitBlockForWrite(part, select_checksums(part))) split_mask |= GetRangeMask(part, kBlockSize);
   });
-  if (unsplit_range.length > 0 && area_.IsAllocated()) {
-    EraseSplitBlocks(AlignOutward(unsplit_range, kBlockSize));
-    table_.SetChecksums(unsplit_range.offset, select_checksums(unsplit_range));
+  if (whole_blocks.length > 0 && area_.IsAllocated()) {
+    EraseSplitBlocks(whole_blocks);
+    table_.SetChecksums(whole_blocks.offset, select_checksums(whole_blocks));
   }
   cache_.InsertData(range, blocks, split_mask);
 }
@@ -88,6 +88,16 @@ void SplitBlocks::MarkBlocks(ByteRange range, BlockMarker marker) {
 void SplitBlocks::WriteZeroData(ByteRange range) {
   ForEachPart(range, kZeroBufferSize, [&](ByteRange part) {
     WriteSectors(part, GetZeroBuffer(), SectorChecksums(part.length / kSectorSize, GetZeroSectorChecksum()));
+  });
+}
+
+// The disk may still lack a part of a cached block, and gets it without a list.
+void SplitBlocks::AddChecksums(ByteRange range, std::span<const SectorChecksum> checksums) {
+  table_.SetChecksums(range.offset, checksums);
+  ForEachPart(range, kBlockSize, [&](ByteRange block) {
+    if (cache_.IsRangeIdle(block)) return;
+    table_.OverrideChecksums(
+        block.offset, checksums.subspan((block.offset - range.offset) / kSectorSize, kSectorsPerBlock));
   });
 }
 
@@ -159,13 +169,13 @@ SplitBlockList SplitBlocks::ListHeldBlocks(size_t max_block_count) const {
   return list;
 }
 
-// A pass may store these checksums before the data is durable. Until then the list overrides them.
+// The sweep may store these checksums before the data is durable. Until then the list overrides them.
 void SplitBlocks::HandleSplitWrite(ByteRange range) {
   SectorChecksums checksums;
   for (auto position = blocks_.find(range.offset); checksums.size() * kSectorSize < range.length;
        position = blocks_.erase(position))
     checksums.insert(checksums.end(), position->second.checksums.begin(), position->second.checksums.end());
-  table_.SetKnownChecksums(range.offset, checksums);
+  table_.SetChecksums(range.offset, checksums);
 }
 
 bool SplitBlocks::CompleteMarkedBlock(uint64_t offset) {
@@ -178,13 +188,15 @@ bool SplitBlocks::CompleteMarkedBlock(uint64_t offset) {
   block.marked_sectors = kAllSectors;
   block.marker = *marker;
   const Buffer data = Buffer::Allocate(kBlockSize);
-  ResolveMarker(offset, cache_.GetMissingSectors(offset), data, /*inherited_block=*/{}, block);
+  const SectorMask missing_sectors = cache_.GetMissingSectors(offset);
+  ResolveMarker(missing_sectors, data, /*inherited_block=*/{}, block);
+  ReportCompletedSectors(offset, missing_sectors, data);
   cache_.CompleteBlock(offset, data, /*unverified_sectors=*/0);
   return true;
 }
 
-void SplitBlocks::ResolveMarker(uint64_t offset, SectorMask sectors, const Buffer& data,
-                                const Buffer& inherited_block, SplitBlock& block) {
+void SplitBlocks::ResolveMarker(SectorMask sectors, const Buffer& data, const Buffer& inherited_block,
+                                SplitBlock& block) {
   ForEachBitRun(sectors & block.marked_sectors, kSectorSize, [&](ByteRange run) {
     CountRareBranch("store.marker_resolved");
     const auto checksums = block.checksums.begin() + GetIndexInBlock(run.offset);
@@ -196,8 +208,20 @@ void SplitBlocks::ResolveMarker(uint64_t offset, SectorMask sectors, const Buffe
       std::fill_n(data.data() + run.offset, run.length, 0);
       std::fill_n(checksums, run.length / kSectorSize, GetZeroSectorChecksum());
     }
+  });
+}
+
+void SplitBlocks::ReportCompletedSectors(uint64_t offset, SectorMask sectors, const Buffer& data) {
+  ForEachBitRun(sectors, kSectorSize, [&](ByteRange run) {
     on_resolved_({offset + run.offset, run.length}, data.data() + run.offset);
   });
+}
+
+void SplitBlocks::KeepReplayedChecksums(ByteRange range, std::span<const SectorChecksum> checksums) {
+  for (auto block = blocks_.lower_bound(range.offset); block != blocks_.end() && block->first < range.end();
+       ++block)
+    table_.ExpandEntry(block->first,
+                       checksums.subspan((block->first - range.offset) / kSectorSize, kSectorsPerBlock));
 }
 
 void SplitBlocks::CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) {
@@ -292,8 +316,8 @@ void SplitBlocks::FinishCompletion(Completion& completion) {
                     std::move(completion.on_finished));
 }
 
-// A block that cannot be retained is written with its unverified sectors as they were read. Those keep the
-// checksums that the table has.
+// A block that cannot be retained is written with its unverified sectors as they were read. The block's old
+// entry still verifies those; see SectorOverride.
 bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block, const Buffer& inherited_block) {
   const SectorMask missing_sectors = cache_.GetMissingSectors(offset);
   if (missing_sectors == 0) return true;  // A later write or discard has covered the block.
@@ -305,11 +329,15 @@ bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block, con
       is_split ? VerifySectors(offset, missing_sectors, stored_block, block) : missing_sectors;
   unverified_sectors |= RejectUnreadableInheritance(missing_sectors, inherited_block, block);
   if (unverified_sectors != 0 && (is_split || is_unreadable)) {
+    // A checkpoint may now retire the records that the override is derived from.
+    if (is_split) table_.LogOverride(offset);
     if (cache_.RetainBlock(offset)) return true;
     if (is_unreadable && !device_.PreserveBlock(offset)) return false;
     CountRareBranch("store.block_completed_unverified");
+    if (is_split) table_.KeepBaseChecksums(offset, stored_block.span());
   }
-  ResolveMarker(offset, missing_sectors, stored_block, inherited_block, block);
+  ResolveMarker(missing_sectors, stored_block, inherited_block, block);
+  ReportCompletedSectors(offset, missing_sectors & ~unverified_sectors, stored_block);
   if (is_split) position->second = block;
   cache_.CompleteBlock(offset, stored_block, unverified_sectors);
   return true;
@@ -330,8 +358,7 @@ SectorMask SplitBlocks::RejectUnreadableInheritance(SectorMask sectors, const Bu
 
 SectorMask SplitBlocks::VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,
                                       SplitBlock& block) const {
-  const BlockChecksums stored_checksums = table_.GetKnownChecksums(offset);
-  ForEachSector(sectors, [&](size_t index) { block.checksums[index] = stored_checksums[index]; });
+  BlockChecksums checksums;
   const auto get_position = [&](std::span<uint8_t> part) -> uint64_t {
     return part.data() - stored_block.data();
   };
@@ -346,15 +373,16 @@ SectorMask SplitBlocks::VerifySectors(uint64_t offset, SectorMask sectors, const
     const Poison& poison = device_.poison();
     if (checksum == kUnknownChecksum || poison.IsUnreadable(sector)) {
       unverified_sectors |= 1 << index;
-      block.checksums[index] = kUnknownChecksum;
+      checksums[index] = kUnknownChecksum;
       return;
     }
     CountRareBranch("store.split_block_poisoned");
     poison.FillSectors(sector);
     if (area_.HasPageVersion(offset)) poison.StoreLostChecksum(sector, checksum);
-    block.checksums[index] = ComputeSectorChecksum(sector);
+    checksums[index] = ComputeSectorChecksum(sector);
   };
-  table_.VerifySectors({offset, kBlockSize}, stored_block.span(), record_marker, handle_mismatch);
+  table_.VerifySectors({offset, kBlockSize}, stored_block.span(), record_marker, handle_mismatch, checksums);
+  ForEachSector(sectors, [&](size_t index) { block.checksums[index] = checksums[index]; });
   return unverified_sectors;
 }
 

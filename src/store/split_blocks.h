@@ -29,7 +29,7 @@ struct SplitBlockList {
 // 3. A checkpoint lists its checksums durably, and releases it.
 // 4. Its write in place starts, and its checksums move to the table. It is no longer split.
 //
-// Blocks of unprotected extents are never split. Ranges are disk ranges in one extent. Only write-back and
+// Blocks without checksums are never split. Ranges are disk ranges in one extent. Only write-back and
 // checkpoints start I/O.
 class SplitBlocks final : private WriteBackCache::BlockCompleter {
  public:
@@ -50,7 +50,8 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   SplitBlocks(RetryingDisk& disk, BadBlockDisk& device, WriteBackCache& cache, ChecksumTable& table,
               const ReservedArea& area, const ExtentMap& extents);
 
-  // `handler` gets the range and the contents of marked sectors when write-back has completed their block.
+  // `handler` gets the range and the contents of the marked or verified sectors with which write-back
+  // completes a block.
   void SetResolutionHandler(ResolutionHandler handler) { on_resolved_ = std::move(handler); }
 
   // Required before the first write-back.
@@ -68,8 +69,13 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   // Hides the old contents of `range`, a part of an invalid unit. The caller must then write the rest of each
   // block that `range` covers only in part.
   void PadUnit(ByteRange range);
+  // Stores the checksums of the present contents of the block-aligned `range`, which has none yet.
+  void AddChecksums(ByteRange range, std::span<const SectorChecksum> checksums);
   // Drops the unwritten changes of the block-aligned `range`.
   void DiscardRange(ByteRange range);
+  // Call after replay for each direct write. The disk may already hold a later write of a part of its blocks,
+  // which only its sector checksums tolerate.
+  void KeepReplayedChecksums(ByteRange range, std::span<const SectorChecksum> checksums);
 
   // Returns at most `max_block_count` held blocks, and prefers those that the cache's drain waits for.
   SplitBlockList ListHeldBlocks(size_t max_block_count) const;
@@ -112,8 +118,9 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   SectorMask RejectUnreadableInheritance(SectorMask sectors, const Buffer& inherited_block,
                                          SplitBlock& block) const;
   // Gives the marked ones of `sectors` their contents in `data`, and their checksums in `block`.
-  void ResolveMarker(uint64_t offset, SectorMask sectors, const Buffer& data, const Buffer& inherited_block,
-                     SplitBlock& block);
+  static void ResolveMarker(SectorMask sectors, const Buffer& data, const Buffer& inherited_block,
+                            SplitBlock& block);
+  void ReportCompletedSectors(uint64_t offset, SectorMask sectors, const Buffer& data);
 
   RetryingDisk& disk_;
   BadBlockDisk& device_;  // Below `disk_`.

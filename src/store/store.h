@@ -41,8 +41,10 @@ struct StoreWriteOptions {
   // The host's write sequence. Not unique, and it may decrease. A write with sequence 0 changes neither
   // GetIntactWriteSequence nor GetReplayedWrites.
   uint64_t sequence = 0;
-  // A kBackground overwrite reaches the disk once instead of twice, but takes two disk rounds.
   TrafficClass traffic_class = TrafficClass::kGuest;
+  // A kBackground overwrite then reaches the disk once instead of twice. But it takes two disk rounds, and
+  // after a power loss the old sectors of a block that it has torn may read as damaged.
+  bool tolerates_torn_blocks = false;
 };
 
 // The latest writes to one replica that mounts found in the journal, in their order.

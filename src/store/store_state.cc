@@ -107,7 +107,7 @@ StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_super
       cache(disk, std::min(kMaxCacheSize, layout.GetJournalSize() / 2), layout.GetMaxRetainedBlockCount()),
       area(layout),
       extents(layout, area, superblock.checksum_seed),
-      checksums(disk, device, cache, layout, area, extents, superblock.checksum_seed),
+      checksums(loop, disk, device, cache, layout, area, extents, superblock.checksum_seed),
       split_blocks(disk, device, cache, checksums, area, extents) {}
 
 bool AllocateReservedArea(StoreState& state) {
@@ -119,6 +119,7 @@ bool AllocateReservedArea(StoreState& state) {
   std::vector<ExtentIndex> extents(state.area.GetRequiredExtentCount());
   std::generate(extents.rbegin(), extents.rend(), [&] { return allocator.AllocateHighestExtent(); });
   state.area.SetExtents(std::move(extents));
+  state.checksums.SetConversionProgress({state.area.GetBlockPageCount(), state.area.GetBlockPageCount()});
   state.extents.table().SetAllPagesDirty();
   return true;
 }
@@ -137,8 +138,8 @@ void ProtectData(StoreState& state, LayerNumber layer_number, ByteRange range, c
         if (state.extents.IsProtected(extent)) return;
         const std::span<const uint8_t> bytes = data.span().subspan(part.offset - range.offset, part.length);
         if (state.device.poison().HasUnreadableSector(bytes)) return;
-        state.checksums.SetChecksums(state.layout.GetDiskOffset(extent, part.offset),
-                                     ComputeSectorChecksums(bytes));
+        state.split_blocks.AddChecksums({state.layout.GetDiskOffset(extent, part.offset), part.length},
+                                        ComputeSectorChecksums(bytes));
         state.extents.AddChecksummedUnits(extent, GetRangeMask(part, unit_size));
       });
 }

@@ -16,7 +16,7 @@ constexpr size_t kFlushDivisor = 32;
 constexpr size_t kSplitDivisor = 4;
 // See RecordCheckpointStep: the fraction of the capacity for one step, and the most steps.
 constexpr size_t kStepDivisor = 32;
-constexpr size_t kMaxExtraStepCount = 8;
+constexpr size_t kMaxExtraStepCount = 16;
 // A completion frees nothing either. It lends this fraction of its group's held blocks.
 constexpr int kCompletionDivisor = 4;
 constexpr size_t kBaseConcurrency = 4;
@@ -168,7 +168,12 @@ void WriteBackCache::UnlockRange(ByteRange range) {
   StartWriteBack();
 }
 
-void WriteBackCache::RecordCheckpointStep() { LendCapacity(capacity_block_count_ / kStepDivisor); }
+// Writes that were admitted together can exceed the limit by more than several steps lend.
+void WriteBackCache::RecordCheckpointStep() {
+  const size_t excess_count =
+      counts_.unwritten - std::min(counts_.unwritten, capacity_block_count_ + extra_block_count_);
+  LendCapacity(capacity_block_count_ / kStepDivisor + excess_count);
+}
 
 void WriteBackCache::LendCapacity(size_t block_count) {
   if (counts_.held == 0 || !IsFull()) return;
@@ -364,8 +369,9 @@ void WriteBackCache::FlushDisk(FlushCallback callback) {
   StartWriteBack();
 }
 
-void WriteBackCache::AwaitFlush(Task task) {
-  flush_waiters_.push_back(std::move(task));
+void WriteBackCache::ExpediteFlush() {
+  if (flush_waiters_.empty()) return;
+  is_flush_expedited_ = true;
   StartFlushIfDue();
 }
 
@@ -377,12 +383,13 @@ void WriteBackCache::StartFlushIfDue() {
     has_flushed_drain_ = counts_.undrained == 0;
     if (has_flushed_drain_) min_concurrency_ = 0;
   } else if (unreported_result_ == FlushResult::kCacheLost) {
-    if (flush_waiters_.empty() || counts_.drainable > 0)
+    if (!is_flush_expedited_ || counts_.drainable > 0)
       return;  // More failures could prolong a drain for ever.
-  } else if (flush_waiters_.empty() && counts_.written < capacity_block_count_ / kFlushDivisor) {
+  } else if (!is_flush_expedited_ && counts_.written < capacity_block_count_ / kFlushDivisor) {
     return;
   }
   is_flushing_ = true;
+  is_flush_expedited_ = false;
   for (const uint64_t group_offset : written_group_offsets_) {
     const auto group = groups_.find(group_offset);
     if (group != groups_.end()) group->second.flushing_mask = group->second.GetWrittenMask();

@@ -101,7 +101,9 @@ class WriteBackCache {
   // True if no block was undrained when the flush of the last FlushDisk started.
   bool HasFlushedDrain() const { return has_flushed_drain_; }
   // Runs `task` after a flush that starts after the call, and may have lost the disk's cache. Drains nothing.
-  void AwaitFlush(Task task);
+  // It waits for the next flush of write-back or of a checkpoint, unless ExpediteFlush is called.
+  void AwaitFlush(Task task) { flush_waiters_.push_back(std::move(task)); }
+  void ExpediteFlush();
 
   // Calls `visit` with the offset of each held block of a cached group, and with whether that block is both
   // split and undrained.
@@ -200,6 +202,7 @@ class WriteBackCache {
   bool is_flushing_ = false;  // Flushes never overlap, since a success must not precede news of a failure.
   FlushCallback on_flushed_;  // Of a FlushDisk whose flush has not started.
   std::vector<Task> flush_waiters_;  // Likewise of AwaitFlush.
+  bool is_flush_expedited_ = false;
   bool has_flushed_drain_ = false;
   FlushResult unreported_result_ = FlushResult::kDurable;
 };

@@ -45,7 +45,7 @@ void ChooseDirectWrite(const StoreState& state, JournalEntry& entry, Mutation& m
   if (is_overwrite) {
     // Without the checksums in its record, nothing could tell that data from corruption. So the record goes
     // first, which takes a second disk round. See journal/write-once.md.
-    if (mutation.traffic_class != TrafficClass::kBackground || mutation.is_layer_copy) return;
+    if (mutation.traffic_class != TrafficClass::kBackground || !mutation.tolerates_torn_blocks) return;
     mutation.writes_records_first = true;
   }
   record.type = RecordType::kDirectWrite;

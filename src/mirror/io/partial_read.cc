@@ -2,7 +2,7 @@
 
 #include "base/refusal.h"
 #include "protocol/messages.h"
-#include "store/checksum.h"
+#include "store/block_checksums.h"
 
 namespace sidewinder {
 namespace {
@@ -64,10 +64,14 @@ void ReadNextRun(Replica& replica, std::unique_ptr<PartialRead> read) {
 
 }  // namespace
 
-bool PartialData::MatchesLostSector(uint64_t offset, std::span<const uint8_t> candidate) const {
+bool PartialData::MatchesLostSector(uint64_t offset, ByteRange candidate_range,
+                                    const Buffer& candidate) const {
   const auto checksum = lost_checksums.find(offset);
-  return checksum != lost_checksums.end() &&
-         (ComputeSectorChecksums(candidate).front() | 1) == (checksum->second | 1);
+  if (checksum == lost_checksums.end()) return false;
+  const ByteRange block = candidate_range.Intersect({AlignDown(offset, kBlockSize), kBlockSize});
+  const auto sectors = candidate.span().subspan(block.offset - candidate_range.offset, block.length);
+  return MatchesLostChecksum(checksum->second, ComputeSectorChecksums(sectors),
+                             (offset - block.offset) / kSectorSize);
 }
 
 void ReadAroundDamage(Replica& replica, ByteRange range, FailedWrites failed_writes,

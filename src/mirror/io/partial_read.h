@@ -8,8 +8,9 @@
 namespace sidewinder {
 
 struct PartialData {
-  // True if the sector at `offset` is damaged, and `candidate` has the checksum of the data that it held.
-  bool MatchesLostSector(uint64_t offset, std::span<const uint8_t> candidate) const;
+  // True if the sector at `offset` is damaged, and its checksum proves that `candidate`, the contents of
+  // `candidate_range`, has the data that it held.
+  bool MatchesLostSector(uint64_t offset, ByteRange candidate_range, const Buffer& candidate) const;
 
   Buffer data;  // Holds zeroes in the damaged sectors.
   RangeSet damaged_ranges;

@@ -223,7 +223,7 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
     if (is_new_replica && ElideZeroes(target_data).empty()) {
       unreadable_ranges.Add(sector);
     } else if (!copy->target_content->damaged_ranges.Overlaps(sector) &&
-               copy->content.MatchesLostSector(sector.offset, target_data.span())) {
+               copy->content.MatchesLostSector(sector.offset, range, copy->target_content->data)) {
       CountRareBranch("mirror.sector_verified_by_checksum");
       sent_ranges.Add(sector);
     } else {

@@ -9,7 +9,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, upgrade_cluster,
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgrade_cluster,
                           wait_for_promise, wait_for_request)
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from harness.loop_file_system import can_mount_loop_devices
@@ -134,7 +134,6 @@ def test_many_unreadable_checksum_pages_do_not_stop_the_writes_of_a_last_copy(vo
     check_writes_under_unreadable_checksum_pages(volume)
 
 
-@known_bug("without a spare block, only the checksum log can keep the changes of an unreadable page")
 def test_unreadable_checksum_pages_do_not_stop_the_writes_of_a_disk_without_spare_blocks(volume):
     volume.eject_peer()
     spare_size = volume.get_disk_report()["spare_block_count"] * BLOCK_SIZE
@@ -486,7 +485,7 @@ def test_outdated_checksum_does_not_prove_a_stale_sector(start_cluster, exit_sta
     """The last copy's checksum page reverts to before a write that its peer has missed."""
     options = {"executable": get_released_executable(release)} if release else {}
     volume = MirroredVolume(start_cluster, exit_stack, **options)
-    cluster, old_data, new_data = volume.cluster, os.urandom(MIB), os.urandom(BLOCK_SIZE)
+    cluster, old_data, new_data = volume.cluster, os.urandom(2 * MIB), os.urandom(BLOCK_SIZE)
     volume.write_data(old_data)
     volume.write_checksum_pages()
     page_offset = volume.get_checksum_table_offset()

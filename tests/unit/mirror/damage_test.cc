@@ -92,7 +92,8 @@ TEST_F(DamageTest, ScrubRepairsWhatItCanAndNamesTheRest) {
   FlipBit(server0_, 512);
   FlipBit(server1_, 512);
   const ScrubResult result = Scrub();
-  EXPECT_EQ(result.repaired_bytes, kSectorSize);
+  // Two corrupt sectors damage their whole block.
+  EXPECT_EQ(result.repaired_bytes, kBlockSize - kSectorSize);
   EXPECT_THAT(result.unreadable_ranges, testing::ElementsAre(ByteRange{512, 512}));
   Write({512, 512});
   EXPECT_THAT(Scrub().unreadable_ranges, testing::IsEmpty());

@@ -114,7 +114,7 @@ TEST(BackgroundLimiterTest, SmallOperationsCauseABandwidthCheckToo) {
 TEST(BackgroundLimiterTest, SmallOperationsPayAMinimumAtTheDisk) {
   BackgroundLoad load(1, kBandwidth, kGiB, {4 * kKiB});
   EXPECT_GT(load.RunFor(3s), 0.455);
-  EXPECT_NEAR(load.request_bytes() / 3.0 / kLimit, 0.37, 0.02);
+  EXPECT_NEAR(load.request_bytes() / 3.0 / kLimit, 0.43, 0.02);
   BackgroundLoad mixed_load(1, kBandwidth, kGiB, {4 * kKiB, 8 * kKiB, 16 * kKiB, 32 * kKiB});
   EXPECT_GT(mixed_load.RunFor(3s), 0.85);
   EXPECT_GT(mixed_load.payload_fraction(), 0.6);

@@ -15,20 +15,14 @@ class BlockMarkerTest : public testing::Test, public CheckpointHarness {
  protected:
   BlockMarkerTest() : CheckpointHarness(4 * kTiB) { SW_CHECK(layout_.GetUnitSize() == 16 * kKiB); }
 
-  // Makes a mount move all logged checksums to their pages, by damaging one copy of the log.
-  void WriteChecksumPages() {
-    ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
-    const pb::Checkpoint checkpoint = ReadCheckpoint();
-    FlipBits(area_.GetLogBlockOffset(0, checkpoint.checksum_log_first_index()));
-    for (int mount_count = 0; mount_count < 3; ++mount_count)
-      ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
-    ASSERT_EQ(ReadCheckpoint().checksum_log_block_count(), 0);
-  }
+  void WriteChecksumPages() { SweepChecksumLog(*this); }
 
   std::optional<BlockMarker> ReadStoredMarker(uint64_t block_index) {
-    const Buffer page = medium.ReadBytes({area_.GetChecksumPageOffset(0), kBlockSize});
-    return BlockMarkerCodec(ReadSuperblock().checksum_seed)
-        .DecodeMarker(LoadValue<BlockChecksums>(page.span(), block_index * sizeof(BlockChecksums)));
+    const Buffer page = medium.ReadBytes({area_.GetSlotOffset(0), kBlockSize});
+    const ChecksumPageCodec codec(ReadSuperblock().checksum_seed);
+    codec.DecodePage({}, /*min_version=*/1, ViewPageChecksums(page.span()));
+    return codec.marker_codec().DecodeMarkerEntry(
+        codec.LoadEntry({}, ViewPageChecksums(page.span()), block_index));
   }
 
   const ReservedArea area_ = GetReservedArea();
@@ -88,9 +82,7 @@ TEST_F(BlockMarkerTest, DelayedReadOfAMarkedBlockSurvivesAWriteToAnotherSector) 
   // The data arrives at once, and the checksums after the block has been written in place.
   bool is_first_load = true;
   disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
-    return operation.range.offset == area_.GetChecksumPageOffset(0) && std::exchange(is_first_load, false)
-               ? 20s
-               : 0s;
+    return operation.range.offset == area_.GetSlotOffset(0) && std::exchange(is_first_load, false) ? 20s : 0s;
   };
   const auto data = AwaitResult<absl::StatusOr<Buffer>>([&](auto done) {
     store->Read(kReplicaId, {kBlockSize, kSectorSize}, TrafficClass::kGuest, done);
@@ -134,7 +126,7 @@ TEST_F(BlockMarkerTest, MarkedBlockNeedsNoReadableData) {
 TEST_F(BlockMarkerTest, DamagedOrRevertedMarkerNeverShowsThePreviousData) {
   FillRange({0, 16 * kKiB}, 1);
   WriteChecksumPages();
-  const ByteRange page{area_.GetChecksumPageOffset(0), kBlockSize};
+  const ByteRange page{area_.GetSlotOffset(0), kBlockSize};
   const Buffer old_page = medium.ReadBytes(page);
   FillRange({0, kMiB}, 0);
   ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
@@ -143,10 +135,13 @@ TEST_F(BlockMarkerTest, DamagedOrRevertedMarkerNeverShowsThePreviousData) {
   ASSERT_EQ(ReadStoredMarker(1), BlockMarker::kInherit);
   medium.WriteBytes(data_offset_ + kBlockSize,
                     CreateFilledBuffer(kBlockSize, 1).span());  // As without a trim.
-  FlipBits(page.offset + sizeof(BlockChecksums), 8);
+  FlipBits(page.offset + sizeof(BlockEntry), 8);
   ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
-  EXPECT_THAT(FindDamage(kReplicaId, {0, kMiB}), ElementsAre(ByteRange{kBlockSize, kSectorSize}));
-  EXPECT_TRUE(IsFilledWith(kReplicaId, {kBlockSize + kSectorSize, 8 * kKiB}, 0));
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {kBlockSize, 12 * kKiB}, 0));
+  FlipBits(page.offset + sizeof(BlockEntry), 16);
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_THAT(FindDamage(kReplicaId, {0, kMiB}), ElementsAre(ByteRange{kBlockSize, kBlockSize}));
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {2 * kBlockSize, 8 * kKiB}, 0));
   medium.WriteBytes(page.offset, old_page.span());
   ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
   EXPECT_THAT(FindDamage(kReplicaId, {kBlockSize, kBlockSize}),
@@ -162,8 +157,7 @@ TEST_F(BlockMarkerTest, PartialWritesUnderUnreadableMarkersLoseNothingBeyondTheR
   ForEachPart({0, kSize}, layout_.GetUnitSize(), [&](ByteRange unit) { write({unit.offset, kBlockSize}); });
   WriteChecksumPages();
   disk->options().should_fail = [this](const SimulatedDiskOperation& operation) {
-    return operation.kind == Kind::kRead &&
-           operation.range.Overlaps({area_.GetChecksumPageOffset(0), 64 * kKiB});
+    return operation.kind == Kind::kRead && operation.range.Overlaps({area_.GetSlotOffset(0), 64 * kKiB});
   };
   ForEachPart({0, kSize}, kBlockSize, [&](ByteRange block) {
     write({block.offset, kBlockSize - kSectorSize});

@@ -5,7 +5,7 @@
 #include "store/block_checksums.h"
 #include "store/metadata_format.h"
 #include "store/ranges.h"
-#include "tests/unit/store/store_harness.h"
+#include "tests/unit/store/stored_metadata.h"
 
 namespace sidewinder {
 
@@ -76,20 +76,8 @@ class CheckpointHarness : public StoreHarness {
     }
   }
 
-  Superblock ReadSuperblock() const {
-    return DecodeSuperblock(medium.ReadBytes({0, kProbeOffset}), disk->GetSize()).value();
-  }
-
-  pb::Checkpoint ReadCheckpoint() const {
-    pb::Checkpoint latest;
-    for (const uint64_t slot : {0, 1}) {
-      const uint64_t offset = layout_.GetCheckpointOffset(slot);
-      const uint64_t size = GetCheckpointReadSize(layout_, medium.ReadBytes({offset, kBlockSize}));
-      const auto checkpoint = DecodeCheckpoint(ReadSuperblock(), slot, medium.ReadBytes({offset, size}));
-      if (checkpoint && checkpoint->checkpoint_number() > latest.checkpoint_number()) latest = *checkpoint;
-    }
-    return latest;
-  }
+  Superblock ReadSuperblock() const { return sidewinder::ReadSuperblock(*this); }
+  pb::Checkpoint ReadCheckpoint() const { return sidewinder::ReadCheckpoint(*this); }
 
   // By disk offset.
   std::map<uint64_t, BlockChecksums> ReadListedBlocks() const {

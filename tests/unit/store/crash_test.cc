@@ -9,7 +9,7 @@
 #include "base/coverage.h"
 #include "store/ranges.h"
 #include "tests/unit/store/replica_model.h"
-#include "tests/unit/store/store_harness.h"
+#include "tests/unit/store/stored_metadata.h"
 
 namespace sidewinder {
 namespace {
@@ -27,7 +27,8 @@ MediumOptions DrawMedium(uint64_t seed) {
 
 struct ScenarioOptions {
   bool has_read_errors = false;
-  bool is_misaligned = false;  // Most ranges start or end inside a block.
+  bool is_misaligned = false;   // Most ranges start or end inside a block.
+  bool converts_table = false;  // Rounds start with the checksum table of format 4.
 };
 
 class CrashScenario {
@@ -36,12 +37,14 @@ class CrashScenario {
       : harness_(DrawMedium(seed), seed),
         random_(harness_.scheduler.random()),
         has_read_errors_(options.has_read_errors),
-        is_misaligned_(options.is_misaligned) {}
+        is_misaligned_(options.is_misaligned),
+        converts_table_(options.converts_table) {}
 
   void Run() {
     ExpectOk(harness_.Format());
     ExpectOk(harness_.Mount());
     for (int round = 0; round < 6 && !testing::Test::HasFailure(); ++round) {
+      if (converts_table_ && random_.DrawBool(0.7)) RevertTable();
       if (random_.DrawBool(0.1)) AddUnwritableBlocks();
       DrawFaults();
       const Duration max_pause = random_.DrawElement<Duration>({100us, 2ms, 100ms, 3s});
@@ -72,6 +75,14 @@ class CrashScenario {
     if (!status.ok() && !testing::Test::HasFailure()) ADD_FAILURE() << status;
   }
 
+  void RevertTable() {
+    if (harness_.disk->GetSize() > kGiB || !unwritable_offsets_.empty() ||
+        harness_.store->GetUsage().remapped_block_count > 0)
+      return;
+    RevertToSectorPages(harness_, harness_.disk->GetSize());
+    ExpectOk(harness_.Mount());
+  }
+
   void DrawFaults() {
     const double delay_probability = random_.DrawElement({0.0, 0.02, 0.3});
     error_probability_ = random_.DrawElement({0.0, 0.0, 0.0, 0.01, 0.3});
@@ -99,7 +110,7 @@ class CrashScenario {
                                                               {layout.GetTablePageOffset(0), kBlockSize},
                                                               {layout.GetExtentOffset(0), 64 * kKiB},
                                                               {layout.GetExtentOffset(0), kReplicaSize},
-                                                              {area.GetChecksumPageOffset(0), 16 * kKiB},
+                                                              {area.GetSlotOffset(0), 16 * kKiB},
                                                               {area.GetLogBlockOffset(0, 0), 16 * kKiB},
                                                               {kHeaderSpareOffset, 64 * kKiB}});
       unwritable_offsets_.insert(range.offset + random_.DrawIndex(range.length / kBlockSize) * kBlockSize);
@@ -117,7 +128,7 @@ class CrashScenario {
           random_.DrawElement<ByteRange>({{layout.GetExtentOffset(random_.DrawIndex(8)), 32 * kKiB},
                                           {layout.GetExtentOffset(random_.DrawIndex(24)), 32 * kKiB},
                                           {layout.GetSegmentOffset(0), kMiB},
-                                          {area.GetChecksumPageOffset(0), 32 * kKiB}});
+                                          {area.GetSlotOffset(0), 32 * kKiB}});
       unreadable_ranges_.Add({range.offset + random_.DrawIndex(range.length), 1});
     }
   }
@@ -344,6 +355,7 @@ class CrashScenario {
   SeededRandom& random_;
   const bool has_read_errors_;
   const bool is_misaligned_;
+  const bool converts_table_;
   RangeSet unreadable_ranges_;
   std::map<ReplicaId, Replica> replicas_;
   std::array<ReplicaId, kReplicaCount> active_ids_{};
@@ -380,6 +392,14 @@ TEST(StoreCrashTest, MisalignedWritesKeepTheContract) { RunCrashScenarios({.is_m
 
 TEST(StoreCrashTest, MisalignedWritesSurviveTransientReadErrors) {
   RunCrashScenarios({.has_read_errors = true, .is_misaligned = true});
+}
+
+TEST(StoreCrashTest, ConversionKeepsTheContract) {
+  RunCrashScenarios({.is_misaligned = true, .converts_table = true});
+}
+
+TEST(StoreCrashTest, ConversionSurvivesTransientReadErrors) {
+  RunCrashScenarios({.has_read_errors = true, .converts_table = true});
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include "store/page_version_table.h"
 #include "store/ranges.h"
 #include "store/spare_exhaustion.h"
-#include "tests/unit/store/store_harness.h"
+#include "tests/unit/store/stored_metadata.h"
 
 namespace sidewinder {
 namespace {
@@ -330,9 +330,9 @@ TEST_F(DamageTest, DetectsTheLossOfTheRemapTable) {
 }
 
 TEST_F(DamageTest, LostWritesOfASectorAndItsChecksumPageAreDamage) {
-  FillRange({0, kMiB}, 1);
+  FillRange({0, kDataSizePerBlockPage}, 1);
   WriteChecksumPages();
-  const uint64_t page_offset = area_.GetChecksumPageOffset(0);
+  const uint64_t page_offset = area_.GetSlotOffset(0);
   disk->options().observe_operation = [&, page = medium.ReadBytes({page_offset, kBlockSize})](const auto&) {
     medium.WriteBytes(page_offset, page.span());
   };
@@ -350,7 +350,7 @@ TEST_F(DamageTest, SectorAndChecksumPageThatRevertAfterTheReadBackAreDamage) {
   WriteChecksumPages();
   for (const bool remounts_first : {false, true}) {
     if (remounts_first) Remount();
-    LoseWrites({data_offset_, area_.GetChecksumPageOffset(0)}, [&] {
+    LoseWrites({data_offset_, area_.GetSlotOffset(0)}, [&] {
       FillRange({0, kBlockSize}, 2 + remounts_first);
       WriteChecksumPages();
     });
@@ -375,7 +375,7 @@ TEST_F(DamageTest, VersionOfAChecksumPageSurvivesOneRevertedCopyAndExposesTwo) {
   for (const std::vector<uint64_t>& copies : {std::vector<uint64_t>{0}, {1}, {0, 1}}) {
     RestoreSnapshot(image);
     ASSERT_EQ(Mount(), absl::OkStatus());
-    std::vector<uint64_t> offsets{data_offset_, area_.GetChecksumPageOffset(0)};
+    std::vector<uint64_t> offsets{data_offset_, area_.GetSlotOffset(0)};
     for (const uint64_t copy : copies) offsets.push_back(area_.GetVersionBlockOffset(copy, 0));
     LoseWrites(offsets, [&] {
       FillRange({0, kBlockSize}, 2);
@@ -414,13 +414,16 @@ TEST(PageVersionTableTest, PassAfterTheCheckpointDoesNotHideALostWrite) {
   EXPECT_FALSE(is_complete());
 }
 
-TEST_F(DamageTest, FlippedBitInAChecksumPageDamagesAtMostOneSector) {
+TEST_F(DamageTest, FlippedBitInAChecksumPageDamagesNothingAndTwoDamageOneBlock) {
   FillRange({0, kMiB}, 1);
   WriteChecksumPages();
-  FlipBits(area_.GetChecksumPageOffset(0), 1);  // A bit of the version.
-  FlipBits(area_.GetChecksumPageOffset(0) + sizeof(uint32_t), 2);
+  FlipBits(area_.GetSlotOffset(0), 1);  // A bit of the version.
+  FlipBits(area_.GetSlotOffset(0) + sizeof(BlockEntry), 2);
   Remount();
-  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{kSectorSize, kSectorSize}));
+  EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
+  FlipBits(area_.GetSlotOffset(0) + sizeof(BlockEntry), 4);
+  Remount();
+  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{kBlockSize, kBlockSize}));
 }
 
 TEST_F(DamageTest, LogBlockOfAnUnfinishedCheckpointIsNotLoaded) {
@@ -586,11 +589,12 @@ TEST_F(DamageTest, MoreUnreadableBlocksThanACheckpointRetainsLoseNothing) {
 }
 
 TEST_F(DamageTest, UnreadableChecksumPageIsNeitherCachedNorOverwritten) {
-  FillRange({0, kMiB}, 1);
+  FillRange({0, kDataSizePerBlockPage + kMiB}, 1);
   WriteChecksumPages();
   Remount();
-  FailRange(Kind::kRead, {area_.GetChecksumPageOffset(0), 1});
-  EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{0, kDataSizePerChecksumPage}));
+  FailRange(Kind::kRead, {area_.GetSlotOffset(0), 1});
+  const ByteRange last_part{kDataSizePerBlockPage - 512 * kKiB, 512 * kKiB};
+  EXPECT_THAT(FindDamage(kFirstReplica, {last_part.offset, kMiB}), ElementsAre(last_part));
   FillRange({0, kBlockSize}, 2);
   for (int count = 0; count < 3; ++count) WriteChecksumPages();  // The log wraps.
   EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kFirstReplica)));
@@ -605,9 +609,9 @@ TEST_F(DamageTest, UnreadableChecksumPageIsNeitherCachedNorOverwritten) {
 TEST_F(DamageTest, MoreUnreadableChecksumPagesThanTheLogRetainsLoseNothing) {
   constexpr uint64_t kSize = 90 * kMiB;
   constexpr uint64_t kOldSize = 8 * kKiB;  // At the start of each extent.
-  const ByteRange pages{area_.GetChecksumPageOffset(0), kSize / kDataSizePerChecksumPage * kBlockSize};
+  const ByteRange pages{area_.GetSlotOffset(0), kSize / kDataSizePerBlockPage * kBlockSize};
   FillRange({0, kSize}, 1);
-  Remount();
+  SweepChecksumLog(*this);
   for (const uint8_t value : {2, 3}) {
     FailRange(Kind::kRead, pages);
     for (uint64_t offset = 0; offset < kSize; offset += kMinExtentSize)
@@ -630,7 +634,7 @@ TEST_F(DamageTest, MoreUnreadableChecksumPagesThanTheLogRetainsLoseNothing) {
 TEST_F(DamageTest, UnreadableChecksumPageHealsWhenItsDataIsOverwritten) {
   FillRange({0, 2 * kBlockSize}, 1);
   WriteChecksumPages();
-  FailRange(Kind::kRead, {area_.GetChecksumPageOffset(0), 1});
+  FailRange(Kind::kRead, {area_.GetSlotOffset(0), 1});
   FillRange({0, kBlockSize}, 2);
   WriteChecksumPages();
   EXPECT_THAT(store->GetSuspectRanges(), testing::Contains(Key(kFirstReplica)));
@@ -645,7 +649,7 @@ TEST_F(DamageTest, ScrubRepairsTheStoredCopyOfCachedChecksums) {
   FillRange({0, kMiB}, 1);
   WriteChecksumPages();
   ASSERT_TRUE(IsFilledWith(kFirstReplica, {0, kMiB}, 1));
-  FlipBits(area_.GetChecksumPageOffset(0));
+  FlipBits(area_.GetSlotOffset(0));
   ASSERT_TRUE(AwaitResult<absl::StatusOr<Buffer>>([&](auto done) {
                 store->ReadAndScrub(kFirstReplica, {0, kMiB}, TrafficClass::kBackground, done);
               }).ok());
@@ -735,9 +739,9 @@ TEST_F(DamageTest, DiskWithMoreBadBlocksThanSpareBlocksMountsReadOnly) {
 }
 
 TEST_F(DamageTest, RequestsThatMissTheChecksumCacheTakeOneDiskRound) {
-  constexpr uint64_t kSize = 100 * kMiB;  // The cache covers 64 MiB.
+  constexpr uint64_t kSize = 100 * kMiB;
   FillRange({0, kSize}, 1);
-  scheduler.RunFor(20s);
+  SweepChecksumLog(*this);
   disk->options().min_latency = disk->options().max_latency = 1ms;
   uint64_t read_count = 0;
   disk->options().observe_operation = [&](const auto& operation) {
@@ -746,10 +750,10 @@ TEST_F(DamageTest, RequestsThatMissTheChecksumCacheTakeOneDiskRound) {
   const MonotonicTime start_time = scheduler.GetTime();
   for (uint64_t offset = 0; offset < kSize; offset += kMiB) {
     EXPECT_TRUE(IsFilledWith(kFirstReplica, {offset, kBlockSize}, 1));
-    FillRange({offset + kDataSizePerChecksumPage, kSectorSize}, 1);
+    FillRange({offset + 512 * kKiB, kSectorSize}, 1);
   }
   EXPECT_EQ(scheduler.GetTime() - start_time, 200ms);
-  EXPECT_GT(read_count, 150);
+  EXPECT_GE(read_count, kSize / kMiB + kSize / kDataSizePerBlockPage);
   Remount();
   ForEachPart({0, kSize}, kMiB, [&](ByteRange part) { EXPECT_TRUE(IsFilledWith(kFirstReplica, part, 1)); });
 }
@@ -768,6 +772,33 @@ TEST_F(DamageTest, TornWriteOverOldPoisonIsNotCorruption) {
   medium.WriteBytes(data_offset_, poison.span());
   Remount();
   EXPECT_TRUE(IsFilledWith(kFirstReplica, extent_range, 1));
+}
+
+TEST_F(DamageTest, TornOverwriteThatToleratesItDamagesOnlyTheOldSectorsOfTornBlocks) {
+  FillRange({0, 4 * kBlockSize}, 1);
+  Remount();
+  disk->options().get_extra_latency = [this](const auto& operation) {
+    return operation.range.offset == data_offset_ ? 100s : 0s;
+  };
+  store->Write(kFirstReplica, 0, CreateFilledBuffer(4 * kBlockSize, 2),
+               {.traffic_class = TrafficClass::kBackground, .tolerates_torn_blocks = true},
+               [](absl::Status) {});
+  scheduler.RunFor(10ms);
+  Crash(/*loses_power=*/true);
+  std::ranges::for_each(
+      std::initializer_list<std::pair<ByteRange, uint8_t>>{
+          {{0, 4 * kBlockSize}, 1}, {{0, 6 * kKiB}, 2}, {{2 * kBlockSize, kSectorSize}, 2}},
+      [this](const auto& write) {
+        medium.WriteBytes(data_offset_ + write.first.offset,
+                          CreateFilledBuffer(write.first.length, write.second).span());
+      });
+  for (int mount_count = 0; mount_count < 2; ++mount_count) {
+    Remount();
+    EXPECT_THAT(FindDamage(kFirstReplica, {0, kMiB}), ElementsAre(ByteRange{6 * kKiB, 2 * kKiB}));
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {0, 6 * kKiB}, 2));
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {2 * kBlockSize, kSectorSize}, 2));
+    EXPECT_TRUE(IsFilledWith(kFirstReplica, {2 * kBlockSize + kSectorSize, 2 * kBlockSize - kSectorSize}, 1));
+  }
 }
 
 TEST_F(DamageTest, PowerLossDuringALargeOverwriteIsNotCorruption) {

@@ -8,7 +8,9 @@
 // inside its ring. store-v4.img.gz has page versions, and checksum pages that moved while they were
 // unreadable. store-v4-misaligned.img.gz lost power inside a checkpoint, and has partly written blocks in the
 // log, in the journal and among the retained sectors. store-v4-split.img.gz has the same contents, and its
-// checkpoint lists split blocks, one of them with a block marker.
+// checkpoint lists split blocks, one of them with a block marker. store-v5-converting.img.gz and
+// store-v5.img.gz have those contents too, and more from 2 MiB on. The first has one converted page, and
+// entries in its sector pages. The second has block pages, and every kind of run in its log.
 
 #include <gmock/gmock.h>
 
@@ -17,7 +19,7 @@
 #include "store/metadata_format.h"
 #include "store/ranges.h"
 #include "tests/support/fixture.h"
-#include "tests/unit/store/store_harness.h"
+#include "tests/unit/store/stored_metadata.h"
 
 namespace sidewinder {
 namespace {
@@ -140,7 +142,8 @@ TEST_F(StoreImageTest, Format4SurvivesTheLossOfARangeAroundEitherVersionTable) {
 }
 
 class MisalignedImageTest : public StoreImageTest, public testing::WithParamInterface<std::string> {};
-INSTANTIATE_TEST_SUITE_P(Formats, MisalignedImageTest, testing::Values("v4-misaligned", "v4-split"));
+INSTANTIATE_TEST_SUITE_P(Formats, MisalignedImageTest,
+                         testing::Values("v4-misaligned", "v4-split", "v5-converting", "v5"));
 
 TEST_P(MisalignedImageTest, KeepsItsPartlyWrittenBlocks) {
   LoadImage(GetParam());
@@ -157,6 +160,9 @@ TEST_P(MisalignedImageTest, KeepsItsPartlyWrittenBlocks) {
     EXPECT_TRUE(std::ranges::equal(Read(kHealthyReplica, {offset, kMiB}).value().span(),
                                    std::span(expected_bytes).subspan(offset, kMiB)));
   }
+  if (!GetParam().starts_with("v5")) return;
+  for (const uint64_t offset : {2 * kMiB, 3 * kMiB})
+    EXPECT_TRUE(IsFilledWith(kHealthyReplica, {offset, kMiB}, 6));
 }
 
 class FirstMountTest : public StoreImageTest, public testing::WithParamInterface<std::string> {
@@ -177,10 +183,31 @@ class FirstMountTest : public StoreImageTest, public testing::WithParamInterface
     }
     return lines;
   }
+
+  // Damages the last sector of each block of the extents, reads every replica, and undoes the damage.
+  void ExpectFlippedBitsToBeDamage() {
+    const StoreLayout layout = ChooseLayout(disk->GetSize());
+    const ByteRange extents{layout.GetExtentOffset(0),
+                            GetReservedArea().extents().front() * layout.extent_size};
+    const Buffer original = medium.ReadBytes(extents);
+    const Buffer damaged = Buffer::CopyFrom(original.span());
+    for (uint64_t end = kBlockSize; end <= damaged.size(); end += kBlockSize) damaged.data()[end - 1] ^= 1;
+    medium.WriteBytes(extents.offset, damaged.span());
+    uint64_t undamaged_count = 0;
+    for (const ReplicaId replica_id : store->ListReplicas()) {
+      for (const ByteRange range : store->GetAllocatedRanges(replica_id, {0, kMaxVolumeSize})) {
+        ForEachPart(range, kMiB, [&](ByteRange part) {
+          undamaged_count += part.length / kBlockSize - FindDamage(replica_id, part).size();
+        });
+      }
+    }
+    EXPECT_EQ(undamaged_count, 0);
+    medium.WriteBytes(extents.offset, original.span());
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Formats, FirstMountTest,
                          testing::Values("v1", "v1-full", "v2", "v2-relocation", "v3", "v4", "v4-misaligned",
-                                         "v4-split"));
+                                         "v4-split", "v5-converting", "v5"));
 
 TEST_P(FirstMountTest, CrashAtEveryWriteLosesNothing) {
   LoadImage(GetParam());
@@ -206,6 +233,32 @@ TEST_P(FirstMountTest, CrashAtEveryWriteLosesNothing) {
     pb::Superblock superblock;
     ASSERT_TRUE(DecodeMessage(medium.ReadBytes({offset, kSectorSize}), /*seed=*/0, superblock));
     EXPECT_NE(superblock.incompatible_features() & 8, 0) << "release 2.0.1 must refuse the disk";
+  }
+}
+
+TEST_P(FirstMountTest, CrashAtEveryWriteOfTheConversionLosesNothingAndSkipsNoVerification) {
+  LoadImage(GetParam());
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  const std::vector<std::string> expected_contents = DescribeContents();
+  const bool is_protected = store->GetUsage().unprotected_bytes == 0;
+  for (int attempt = 0, has_writes = true; has_writes && !HasFailure(); ++attempt) {
+    SCOPED_TRACE(testing::Message() << "attempt=" << attempt);
+    RestoreSnapshot({});
+    LoadImage(GetParam());
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    int write_count = 0;
+    disk->options().observe_operation = [&](const SimulatedDiskOperation& operation) {
+      write_count += operation.kind != SimulatedDiskOperation::Kind::kRead;
+    };
+    has_writes = scheduler.RunUntil([&] { return write_count > attempt / 3; }, 60s);
+    Crash(/*loses_power=*/attempt % 3 != 0);
+    for (const Duration pause : {60s, 0s}) {
+      ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+      EXPECT_EQ(DescribeContents(), expected_contents);
+      if (is_protected) ExpectFlippedBitsToBeDamage();
+      scheduler.RunFor(pause);
+    }
+    EXPECT_EQ(IsTableConverted(*this), store->GetUsage().has_checksums);
   }
 }
 
@@ -253,7 +306,7 @@ TEST_F(StoreImageTest, MigrationAndProtectionSurviveACrashAtEveryStep) {
     EXPECT_FALSE(store->HasLostWrites(kSurvivingReplica));
   }
   EXPECT_EQ(store->GetUsage().unprotected_bytes, 0);
-  EXPECT_EQ(medium.ReadBytes({16, 1}).data()[0], 4);  // The superblock's format version.
+  EXPECT_EQ(medium.ReadBytes({16, 1}).data()[0], 5);  // The superblock's format version.
 }
 
 TEST_F(StoreImageTest, FullDiskServesUnprotectedUntilSpaceIsFreed) {

@@ -65,8 +65,8 @@ TEST_F(MountTest, RefusesTheStoreOfAnotherCluster) {
 TEST_F(MountTest, RefusesAnUnknownVersion) {
   CreateStore();
   for (const uint64_t offset : {uint64_t{0}, kSuperblockCopyOffset})
-    FlipBits(offset + offsetof(MessageHeader, format_version), 1);
-  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=5");
+    FlipBits(offset + offsetof(MessageHeader, format_version), 3);
+  ExpectRefusedUntouched(StatusCode::kFailedPrecondition, "format_version=6");
 }
 
 TEST_F(MountTest, RefusesAnUnknownFeature) {

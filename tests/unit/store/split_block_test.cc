@@ -82,7 +82,7 @@ TEST_F(SplitBlockTest, MisalignedWriteTakesOneReadAndOneWriteInPlace) {
 
 TEST_F(SplitBlockTest, WritesThatCoverABlockTogetherNeedNoReadAndNoList) {
   disk->options().observe_operation = [&](const SimulatedDiskOperation& operation) {
-    EXPECT_FALSE(operation.kind == Kind::kRead && operation.range.offset >= data_offset_);
+    EXPECT_FALSE(operation.kind == Kind::kRead && operation.range.Overlaps({data_offset_, kReplicaSize}));
   };
   ForEachPart({0, kBlockSize}, kSectorSize, [&](ByteRange sector) { FillRange(sector, 2); });
   scheduler.RunFor(6s);
@@ -100,13 +100,41 @@ TEST_F(SplitBlockTest, MoreBlocksThanOneListHoldsSurviveACrashAtEveryOperation) 
   EXPECT_EQ(max_list_size_, layout_.GetMaxListedBlockCount());
 }
 
+// Replay repeats the direct write's entry, although the disk has the later sectors and no list has the block.
+TEST_F(SplitBlockTest, DirectWriteAndMorePartialWritesThanOneListHoldsSurviveACrashAtEveryOperation) {
+  CrashAtEveryOperation([this] {
+    FillRange({kFilledSize, kMiB}, 2);
+    std::vector<ByteRange> ranges;
+    ForEachPart({kFilledSize, kMiB}, kBlockSize, [&](ByteRange block) {
+      ranges.push_back({block.offset, kKiB});
+    });
+    FillRanges(ranges, 3);
+  });
+}
+
+TEST_F(SplitBlockTest, DelayedReadSurvivesTheWriteInPlaceOfOtherSectors) {
+  SweepChecksumLog(*this);
+  bool is_first_load = true;
+  disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
+    return operation.range.offset == GetReservedArea().GetSlotOffset(0) && std::exchange(is_first_load, false)
+               ? 20s
+               : 0s;
+  };
+  const auto data = AwaitResult<absl::StatusOr<Buffer>>([&](auto done) {
+    store->Read(kReplicaId, {0, kSectorSize}, TrafficClass::kGuest, done);
+    FillRange({kKiB, kKiB}, 2);
+  });
+  ASSERT_EQ(data.status(), absl::OkStatus());
+  EXPECT_EQ(std::ranges::count(data->span(), 1), kSectorSize);
+}
+
 TEST_F(SplitBlockTest, UnlistedBlockThatIsCoveredAfterTheSealKeepsItsEarlierSector) {
   const uint64_t unlisted_offset = layout_.GetMaxListedBlockCount() * kBlockSize;
   WriteOneSectorPerBlock({0, unlisted_offset + kBlockSize}, 2);
   bool is_sealed = false;
   disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
     // A pass must not make up for the log.
-    if (is_sealed && operation.range.Overlaps({GetReservedArea().GetChecksumPageOffset(0), 2 * kBlockSize}))
+    if (is_sealed && operation.range.Overlaps({GetReservedArea().GetSlotOffset(0), 2 * kBlockSize}))
       return 10s;
     return operation.kind == Kind::kFlush && !std::exchange(is_sealed, true) ? 1s : 0s;
   };
@@ -183,7 +211,7 @@ TEST_F(SplitBlockTest, LostWriteOfAListedBlockIsDamage) {
 }
 
 TEST_F(SplitBlockTest, UnreadableChecksumsRetainBlocksAndLoseNothingBeyondTheLimit) {
-  const ByteRange page{GetReservedArea().GetChecksumPageOffset(0), kBlockSize};
+  const ByteRange page{GetReservedArea().GetSlotOffset(0), kBlockSize};
   const auto remount_with_fault = [&] {
     Crash(/*loses_power=*/true);
     disk->options().should_fail = [=](const SimulatedDiskOperation& operation) {
@@ -191,6 +219,7 @@ TEST_F(SplitBlockTest, UnreadableChecksumsRetainBlocksAndLoseNothingBeyondTheLim
     };
     ASSERT_EQ(Mount(), absl::OkStatus());
   };
+  SweepChecksumLog(*this);
   remount_with_fault();
   ObserveWritesInPlace();
   const uint64_t retained_size = layout_.GetMaxRetainedBlockCount() * kBlockSize;

@@ -269,7 +269,8 @@ TEST_F(StoreTest, LargeFirstWritesBypassTheJournal) {
 TEST_F(StoreTest, BackgroundDataIsWrittenOnce) {
   for (const char* pass : {"first write", "overwrite"}) {
     operations_.clear();
-    WriteSequentially(kMiB, 16 * kKiB, {.traffic_class = TrafficClass::kBackground});
+    WriteSequentially(kMiB, 16 * kKiB,
+                      {.traffic_class = TrafficClass::kBackground, .tolerates_torn_blocks = true});
     EXPECT_EQ(CountWrittenBytes(TrafficClass::kBackground), kMiB + 64 * kBlockSize) << pass;
     ASSERT_TRUE(ClearIntent(kReplica, 0).ok());
     scheduler.RunFor(20s);

@@ -32,8 +32,8 @@ TEST(Format3PageTest, MisdirectedPageOfMarkersDoesNotZeroData) {
   PageChecksums page;
   for (size_t index = 0; index < page.size(); index += kSectorsPerBlock)
     std::ranges::copy(BlockMarkerCodec(checksum_seed).EncodeMarker(BlockMarker::kInherit), &page[index]);
-  ChecksumPageCodec(checksum_seed).EncodePage(/*page_index=*/9, /*version=*/1, {}, page);
-  harness.medium.WriteBytes(harness.GetReservedArea().GetChecksumPageOffset(0),
+  ChecksumPageCodec(checksum_seed).EncodePage({.slot = 9, .is_sector_page = true}, /*version=*/1, {}, page);
+  harness.medium.WriteBytes(harness.GetReservedArea().GetSlotOffset(0),
                             {reinterpret_cast<const uint8_t*>(page.data()), sizeof(page)});
   ASSERT_EQ(harness.LosePowerAndMount(), absl::OkStatus());
   EXPECT_EQ(CountZeroSectors(harness, kFixtureReplicaId, kWrittenRange), 0);
@@ -58,7 +58,7 @@ class UnversionedPageTest : public testing::Test, public CheckpointHarness {
 
   // Reverts the first page to its present contents after `write` and another pass, and mounts the disk.
   void RevertPageAfter(const std::function<void()>& write) {
-    const ByteRange page{GetReservedArea().GetChecksumPageOffset(0), kBlockSize};
+    const ByteRange page{GetReservedArea().GetSlotOffset(0), kBlockSize};
     const Buffer old_page = medium.ReadBytes(page);
     write();
     scheduler.RunFor(6s);  // Writes split blocks in place.
