@@ -56,6 +56,7 @@ absl::Status Attachment::ApplyAssignment(const pb::Assignment& update) {
       merged.set_peer_size_bytes(assignment().peer_size_bytes());
     environment_.state_file.StoreAssignment(merged);
     if (mirror_) mirror_->RecheckGeneration();
+    if (mirror_ && update.mode() != pb::ATTACHMENT_MODE_REPAIR) mirror_->CancelRevert();
   } else if (update.sequence() == assignment().sequence() &&
              update.peer_address() != assignment().peer_address()) {
     pb::Assignment merged = assignment();
@@ -248,6 +249,7 @@ void Attachment::ReportStoredDetach() {
 
 void Attachment::CreateMirror() {
   mirror_start_time_ = environment_.loop.GetTime();
+  has_started_revert_ = false;
   is_mirror_restarted_ = environment_.state_file.content().has_mirror_state();
   mirror_ = Mirror::Create(config_, assignment().layout(),
                            {.loop = environment_.loop,
@@ -335,6 +337,38 @@ void Attachment::ServeScrub(const pb::ScrubAttachmentRequest& request,
     callback(*last_scrub_);
   };
   Scrub(std::move(store_result), request.kept_replica_id());
+}
+
+void Attachment::CreateSnapshot(const pb::CreateSnapshotRequest& request,
+                                ResultCallback<pb::CreateSnapshotReply> callback) {
+  constexpr size_t kMaxDescriptionSize = 192;
+  const pb::SnapshotDescription& description = request.description();
+  if (description.request_id() == 0 || description.is_backfill_base() ||
+      description.ByteSizeLong() > kMaxDescriptionSize) {
+    return callback(absl::InvalidArgumentError(
+        fmt::format("a snapshot's description needs a request_id, no is_backfill_base, and at most {} bytes",
+                    kMaxDescriptionSize)));
+  }
+  // A retry reaches the new owner.
+  if (absl::Status status = CheckOwnership(); !status.ok())
+    return callback(absl::UnavailableError(status.message()));
+  mirror_->CreateSnapshot(description, std::move(callback));
+}
+
+void Attachment::RevertToSnapshot(const pb::RevertAttachmentRequest& request,
+                                  ResultCallback<pb::RevertAttachmentReply> callback) {
+  if (absl::Status status = CheckOwnership(); !status.ok()) return callback(status);
+  if (assignment().mode() != pb::ATTACHMENT_MODE_REPAIR || request.snapshot_id() == 0 ||
+      assignment().layout().revert_snapshot_id() != request.snapshot_id()) {
+    return callback(absl::FailedPreconditionError(
+        fmt::format("volume={} has a guest, or its layout names no revert to snapshot_id={:016x}", GetName(),
+                    request.snapshot_id())));
+  }
+  has_started_revert_ = true;
+  mirror_->RevertToSnapshot(request.snapshot_id(),
+                            [callback = std::move(callback)](const absl::Status& status) mutable {
+                              status.ok() ? callback(pb::RevertAttachmentReply()) : callback(status);
+                            });
 }
 
 void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback) {

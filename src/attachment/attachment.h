@@ -42,6 +42,11 @@ class Attachment final : private MigrationRouter::Owner {
   // The same for a controller. The status reports the result too.
   void ServeScrub(const pb::ScrubAttachmentRequest& request,
                   ResultCallback<pb::ScrubAttachmentReply> callback);
+  // These two serve HostService.CreateSnapshot and RevertAttachment.
+  void CreateSnapshot(const pb::CreateSnapshotRequest& request,
+                      ResultCallback<pb::CreateSnapshotReply> callback);
+  void RevertToSnapshot(const pb::RevertAttachmentRequest& request,
+                        ResultCallback<pb::RevertAttachmentReply> callback);
   // Reads for the migration peer. `range` is untrusted. An I/O error is DataLoss.
   void ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback);
   // The same for several `ranges`, whose data it returns in order.
@@ -59,8 +64,10 @@ class Attachment final : private MigrationRouter::Owner {
   VolumeCounters GetCounters() const;
   // False if a write would have to wait for a handover.
   bool IsOwner() const { return mirror_phase_ == MirrorPhase::kActive; }
-  // True if no guest has sent a write in the mirror's generation.
-  bool IsUnwritten() const { return tracker_ && !is_mirror_restarted_ && !tracker_->HasReceivedWrite(); }
+  // True if neither a guest nor a revert has sent a write in the mirror's generation.
+  bool IsUnwritten() const {
+    return tracker_ && !is_mirror_restarted_ && !has_started_revert_ && !tracker_->HasReceivedWrite();
+  }
 
  private:
   enum class MirrorPhase {
@@ -112,6 +119,7 @@ class Attachment final : private MigrationRouter::Owner {
   ActivityMeter activity_meter_{environment_.loop.GetTime()};
   MonotonicTime mirror_start_time_;
   bool is_mirror_restarted_ = false;
+  bool has_started_revert_ = false;
   MonotonicTime next_discard_log_time_;
   uint64_t peer_state_count_ = 0;
   uint64_t last_peer_size_ = 0;

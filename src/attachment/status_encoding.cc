@@ -32,6 +32,7 @@ void EncodeReplica(const ReplicaStatus& replica, pb::AttachmentStatus::Replica& 
   message.set_is_connected(replica.is_connected);
   message.set_is_resync_stuck(replica.is_resync_stuck);
   message.set_has_repairable_damage(replica.has_repairable_damage);
+  message.set_missing_snapshot_count(replica.missing_snapshot_count);
   message.set_is_missing(replica.is_missing);
   message.set_is_rolled_back(replica.is_rolled_back);
   message.set_is_excluded(replica.is_excluded);
@@ -58,6 +59,9 @@ void EncodeMirrorStatus(const MirrorStatus& mirror_status, pb::AttachmentStatus&
   status.set_ejection_count(mirror_status.ejection_count);
   status.set_unreconciled_bytes(mirror_status.unreconciled_bytes);
   status.set_scrub_remaining_bytes(mirror_status.scrub_remaining_bytes);
+  status.set_has_snapshot_work(mirror_status.has_snapshot_work);
+  status.set_snapshot_error(mirror_status.snapshot_error);
+  status.set_revert_offset(mirror_status.revert_offset);
   if (!mirror_status.unreadable_ranges.empty())
     *status.mutable_unreadable() = SummarizeRanges(mirror_status.unreadable_ranges);
   if (!mirror_status.disputed_ranges.empty())

@@ -55,6 +55,19 @@ grpc::Status RequireController(const grpc::ServerContext& context) {
   return ToGrpcStatus(RequireOwnController(context));
 }
 
+// Serves a controller's call with a method of the volume's attachment.
+template <typename Request, typename Reply>
+grpc::Status CallAttachment(grpc::ServerContext& context, AttachmentRegistry& registry,
+                            void (Attachment::*method)(const Request&, ResultCallback<Reply>),
+                            const Request& request, Reply& reply) {
+  if (grpc::Status status = RequireController(context); !status.ok()) return status;
+  const auto result = RunOperation<Reply>(
+      context, registry, request.volume_id(),
+      [&](Attachment& attachment, auto callback) { (attachment.*method)(request, std::move(callback)); });
+  if (result.ok()) reply = *result;
+  return ToGrpcStatus(result.status());
+}
+
 }  // namespace
 
 grpc::Status HostService::ApplyAssignment(grpc::ServerContext* context,
@@ -115,13 +128,19 @@ grpc::Status HostService::GetHostStatus(grpc::ServerContext* context, const pb::
 grpc::Status HostService::ScrubAttachment(grpc::ServerContext* context,
                                           const pb::ScrubAttachmentRequest* request,
                                           pb::ScrubAttachmentReply* reply) {
-  if (grpc::Status status = RequireController(*context); !status.ok()) return status;
-  const auto result = RunOperation<pb::ScrubAttachmentReply>(
-      *context, registry_, request->volume_id(),
-      [&](Attachment& attachment, auto callback) { attachment.ServeScrub(*request, std::move(callback)); });
-  if (!result.ok()) return ToGrpcStatus(result.status());
-  *reply = *result;
-  return grpc::Status::OK;
+  return CallAttachment(*context, registry_, &Attachment::ServeScrub, *request, *reply);
+}
+
+grpc::Status HostService::CreateSnapshot(grpc::ServerContext* context,
+                                         const pb::CreateSnapshotRequest* request,
+                                         pb::CreateSnapshotReply* reply) {
+  return CallAttachment(*context, registry_, &Attachment::CreateSnapshot, *request, *reply);
+}
+
+grpc::Status HostService::RevertAttachment(grpc::ServerContext* context,
+                                           const pb::RevertAttachmentRequest* request,
+                                           pb::RevertAttachmentReply* reply) {
+  return CallAttachment(*context, registry_, &Attachment::RevertToSnapshot, *request, *reply);
 }
 
 void HostService::ReportRefusal(const grpc::ServerContext& context, VolumeId volume_id) {

@@ -20,6 +20,10 @@ class HostService final : public pb::HostService::Service {
                              pb::HostStatus* reply) override;
   grpc::Status ScrubAttachment(grpc::ServerContext* context, const pb::ScrubAttachmentRequest* request,
                                pb::ScrubAttachmentReply* reply) override;
+  grpc::Status CreateSnapshot(grpc::ServerContext* context, const pb::CreateSnapshotRequest* request,
+                              pb::CreateSnapshotReply* reply) override;
+  grpc::Status RevertAttachment(grpc::ServerContext* context, const pb::RevertAttachmentRequest* request,
+                                pb::RevertAttachmentReply* reply) override;
   grpc::Status ForwardRead(grpc::ServerContext* context, const pb::ForwardReadRequest* request,
                            pb::ForwardReadReply* reply) override;
   grpc::Status ExchangePeerState(grpc::ServerContext* context, const pb::PeerState* request,

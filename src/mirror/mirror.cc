@@ -13,6 +13,7 @@
 #include "mirror/repair/resync_watchdog.h"
 #include "mirror/repair/scrubber.h"
 #include "mirror/repair/write_failure_monitor.h"
+#include "mirror/snapshots/snapshot_manager.h"
 #include "mirror/status_report.h"
 
 namespace sidewinder {
@@ -107,12 +108,26 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
                  });
   }
 
+  void CreateSnapshot(const pb::SnapshotDescription& description,
+                      ResultCallback<pb::CreateSnapshotReply> callback) override {
+    if (IsEnding()) return PostError(std::move(callback), MakeStoppedError());
+    snapshots_.cutter().CreateSnapshot(description, std::move(callback));
+  }
+
+  void RevertToSnapshot(SnapshotId snapshot_id, StatusCallback callback) override {
+    if (IsEnding()) return PostError(std::move(callback), MakeStoppedError());
+    snapshots_.reverter().StartRevert(snapshot_id, std::move(callback));
+  }
+
+  void CancelRevert() override { snapshots_.reverter().CancelRevert(); }
+
   MirrorStatus GetStatus() const override {
     MirrorStatus status = BuildStatusReport(context_);
     status.ejection_count = membership_.ejection_count();
     for (ReplicaStatus& replica : status.replicas)
       replica.is_resync_stuck = watchdog_.IsStuck(replica.replica_id);
     status.scrub_remaining_bytes = scrubber_.GetRemainingByteCount();
+    snapshots_.AddToStatus(status);
     if (recovery_) recovery_->AddToStatus(status);
     if (is_stopped_) status.state = VolumeState::kStopped;
     return status;
@@ -139,6 +154,8 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   bool IsOpen(const RequestGate& gate) const { return gate.has_opened && context_.attach.is_serving(); }
 
+  bool IsEnding() const { return is_stopped_ || !detach_callbacks_.empty(); }
+
   bool HasFence() const { return !recovery_ || recovery_->HasFence(); }
 
   template <typename Callback>
@@ -151,7 +168,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   // otherwise when its `queue` is released.
   template <typename Callback, typename Start>
   void AdmitRequest(RequestGate& gate, RequestQueue RequestGate::*queue, Callback callback, Start start) {
-    if (is_stopped_ || !detach_callbacks_.empty()) return PostError(std::move(callback), MakeStoppedError());
+    if (IsEnding()) return PostError(std::move(callback), MakeStoppedError());
     const MonotonicTime arrival_time = context_.clock.GetTime();
     if (IsOpen(gate)) return start(arrival_time, std::move(callback));
     context_.clock.WakeNow();
@@ -253,6 +270,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     capacity_prober_.Advance();
     scrubber_.Advance();
     intent_cleaner_.Advance();
+    snapshots_.Advance();
   }
 
   void AdvanceReplicas() {
@@ -362,6 +380,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     read_path_.FailReads(MakeStoppedError());
     write_path_.FailWrites(MakeStoppedError());
     scrubber_.Finish(MakeStoppedError());
+    snapshots_.FailRequests(MakeStoppedError());
     CancelQueuedRequests();
   }
 
@@ -370,6 +389,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     context_.writes.SkipSequencesUpTo(replica.open_state.reply().last_write_sequence());
     // The server cannot tell which writes of older streams are still unacknowledged.
     context_.writes.RaiseBarrier();
+    snapshots_.inventory().RecordOpen(replica);
     if (replica.IsRequired() && replica.IsUsable()) write_path_.ResendWrites(replica);
   }
 
@@ -409,6 +429,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   WriteFailureMonitor write_failure_monitor_{context_};
   Scrubber scrubber_{context_, write_path_, read_path_, repairer_};
   IntentCleaner intent_cleaner_{context_, write_path_};
+  SnapshotManager snapshots_{context_, write_path_};
   std::optional<Recovery> recovery_;
   std::array<std::optional<Resync>, kMaxReplicaCount> resyncs_;  // By slot.
 

@@ -10,6 +10,7 @@
 #include "mirror/mirror_config.h"
 #include "mirror/mirror_status.h"
 #include "mirror/repair/copy_pacer.h"
+#include "proto/host.pb.h"
 
 namespace sidewinder {
 
@@ -59,6 +60,13 @@ class Mirror : public BlockDevice {
   // a scrub is running; Aborted if the in-sync set changes. Repairs damage, and unless `kept_replica_id` is
   // 0, replaces what differs with the data of that replica.
   virtual void Scrub(ReplicaId kept_replica_id, ResultCallback<ScrubResult> callback) = 0;
+
+  // These two serve HostService.CreateSnapshot and RevertAttachment, once the mirror serves guests.
+  virtual void CreateSnapshot(const pb::SnapshotDescription& description,
+                              ResultCallback<pb::CreateSnapshotReply> callback) = 0;
+  virtual void RevertToSnapshot(SnapshotId snapshot_id, StatusCallback callback) = 0;
+  // Must precede the first write of a guest. The revert's callback runs inside this call.
+  virtual void CancelRevert() = 0;
 
   virtual MirrorStatus GetStatus() const = 0;
 

@@ -30,6 +30,7 @@ struct ReplicaStatus {
   uint64_t resync_copied_bytes = 0;  // Since it was last in sync.
   bool is_resync_stuck = false;
   bool has_repairable_damage = false;
+  uint32_t missing_snapshot_count = 0;
 };
 
 // Totals since the mirror was created.
@@ -57,6 +58,10 @@ struct MirrorStatus {
   MirrorCounters counters;
   std::vector<ByteRange> unreadable_ranges;
   std::vector<ByteRange> disputed_ranges;  // See Replica::disputed_blocks.
+  // See AttachmentStatus for these three.
+  bool has_snapshot_work = false;
+  std::string snapshot_error;
+  uint64_t revert_offset = 0;
 };
 
 struct MirrorEvent {

@@ -53,6 +53,7 @@ class Replica {
   bool IsBacklogged() const;
   // True from a failed write or record on the open stream until its disk works again.
   bool is_failing_writes() const { return is_failing_writes_; }
+  uint64_t write_failure_count() const { return write_failure_count_; }
   // When its disk last failed a write for a reason other than space.
   std::optional<MonotonicTime> last_io_error_time() const { return last_io_error_time_; }
   // True if it is in sync, but could not store the committed record.
@@ -73,7 +74,10 @@ class Replica {
   bool AcceptOpenReply(pb::OpenReply reply);
   // Notes a mark from a reply. Only a later one replaces the expected mark, also in the state file.
   void RecordMark(WriteMark mark);
-  void RecordWriteFailure() { is_failing_writes_ = true; }
+  void RecordWriteFailure() {
+    is_failing_writes_ = true;
+    ++write_failure_count_;
+  }
   void RecordIoError(MonotonicTime current_time) { last_io_error_time_ = current_time; }
   void ClearWriteFailure() { is_failing_writes_ = false; }
 
@@ -94,6 +98,7 @@ class Replica {
 
   MirrorContext& context_;
   bool is_failing_writes_ = false;
+  uint64_t write_failure_count_ = 0;
   std::optional<MonotonicTime> last_io_error_time_;
   bool is_rollback_reported_ = false;
   bool is_flag_update_outstanding_ = false;

@@ -12,7 +12,7 @@ inline constexpr size_t kCreditClassCount = 4;
 
 inline CreditClass GetCreditClass(const FrameHeader& request) {
   if (request.type < FrameType::kRead || request.type > FrameType::kGetAllocation)
-    return CreditClass::kControl;
+    return request.type == FrameType::kSeal ? CreditClass::kWrite : CreditClass::kControl;
   if (request.IsBackground()) return CreditClass::kBackground;
   return request.IsWrite() ? CreditClass::kWrite : CreditClass::kRead;
 }

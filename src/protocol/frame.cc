@@ -27,7 +27,20 @@ uint64_t GetMaxRangeLength(FrameType type) {
   }
 }
 
+bool IsValidSnapshotRequest(const FrameHeader& header) {
+  if (header.type == FrameType::kSeal) return header.flags == 0 && header.offset == 0 && header.length == 0;
+  if (!header.IsSnapshotAccess()) return true;
+  const bool is_read = header.type == FrameType::kRead || header.type == FrameType::kHash;
+  return header.IsBackground() && header.sequence != 0 &&
+         (header.IsWrite() || (is_read && (header.flags & kChecksumFlag) == 0));
+}
+
 absl::Status ValidateRequestRange(const FrameHeader& header) {
+  if (!IsValidSnapshotRequest(header)) {
+    return absl::InvalidArgumentError(
+        fmt::format("frame type={} flags={:#x} length={} sequence={} is not a valid snapshot request",
+                    static_cast<int>(header.type), header.flags, header.length, header.sequence));
+  }
   const uint64_t max_length = header.IsUnreadableWrite() ? kMaxDataLength : GetMaxRangeLength(header.type);
   if (max_length == 0) return absl::OkStatus();
   const uint64_t alignment =
@@ -62,10 +75,10 @@ absl::Status ValidateFrameHeader(const FrameHeader& header) {
     return absl::InvalidArgumentError(
         fmt::format("frame magic={:#x}, expected {:#x}", header.magic, kFrameMagic));
   }
-  if (header.type < FrameType::kOpen || header.type > FrameType::kProbeWrite ||
+  if (header.type < FrameType::kOpen || header.type > FrameType::kGetChanges ||
       header.status > FrameStatus::kDamaged ||
-      (header.flags &
-       ~(kBackgroundFlag | kChecksumFlag | kReplyFlag | (header.IsReply() ? kRefusalFlag : 0))) != 0) {
+      (header.flags & ~(kBackgroundFlag | kChecksumFlag | kSnapshotFlag | kReplyFlag |
+                        (header.IsReply() ? kRefusalFlag : 0))) != 0) {
     return absl::InvalidArgumentError(fmt::format("frame has an unknown type={}, status={} or flags={:#x}",
                                                   static_cast<int>(header.type),
                                                   static_cast<int>(header.status), header.flags));

@@ -21,6 +21,7 @@ inline constexpr uint64_t kMaxZeroLength = kGiB;
 inline constexpr uint64_t kMaxWriteBackLength = 64 * kKiB;
 inline constexpr uint64_t kMaxReplyPayloadSize = 64 * kMiB;  // Fits the range list of the largest volume.
 inline constexpr size_t kBlockHashSize = 16;
+inline constexpr uint64_t kChangeListLength = kGiB;  // See FrameType::kGetChanges.
 
 // A host has two connections per replica. The stream connection starts with kOpen and carries data. The
 // control connection carries only kStoreRecord to kWatchReadLatency, which thus never queue behind data.
@@ -60,6 +61,15 @@ enum class FrameType : uint8_t {
   // nothing.
   // Fails with kIoError if it would wait for the device.
   kProbeWrite = 13,
+  // sequence, SnapshotDescription -> mark. Makes the replica's contents a sealed snapshot. It is ordered like
+  // a
+  // kWrite of the whole replica. This and the next two types require OpenReply.snapshots, and fail with
+  // kIoError or kNoSpace, so that the stream continues.
+  kSeal = 14,
+  // SetSnapshotRequest -> SnapshotList and mark. Durable when acknowledged. No other request waits for it.
+  kSetSnapshot = 15,
+  // GetChangesRequest -> GetChangesReply.
+  kGetChanges = 16,
 };
 
 enum class FrameStatus : uint8_t {
@@ -82,6 +92,10 @@ inline constexpr uint8_t kReplyFlag = 2;
 // On a kNoSpace or kIoError reply: the write has had no effect and will have none, or the read overlaps a
 // write that failed and may still take effect.
 inline constexpr uint8_t kRefusalFlag = 4;
+// A background kRead or kHash then reads the confirmed snapshot whose id is `sequence`, and a background
+// kWrite or kWriteZeroes writes a filling one, in no order with other writes. With kChecksumFlag too, a
+// kWrite replaces only the damaged sectors of a confirmed snapshot.
+inline constexpr uint8_t kSnapshotFlag = 8;
 // A kWriteZeroes of at most kMaxDataLength then makes its range read
 // as damaged. A kHash then adds checksums to the unprotected data in its range, and has an empty reply. A
 // kRead that was refused without this flag then includes the failed writes.
@@ -112,9 +126,18 @@ struct FrameHeader {
   bool IncludesFailedWrites() const { return type == FrameType::kRead && (flags & kChecksumFlag) != 0; }
   bool IsProtection() const { return type == FrameType::kHash && (flags & kChecksumFlag) != 0; }
   bool IsWrite() const { return type == FrameType::kWrite || type == FrameType::kWriteZeroes; }
+  bool IsSnapshotAccess() const { return (flags & kSnapshotFlag) != 0; }
+  bool IsSnapshotRepair() const { return type == FrameType::kWrite && (flags & kChecksumFlag) != 0; }
+  bool ChangesHead() const { return type == FrameType::kSeal || (IsWrite() && !IsSnapshotAccess()); }
+  // True if the two requests must take effect in the order in which they were sent.
+  bool IsOrderedWith(const FrameHeader& other) const {
+    return ChangesHead() && other.ChangesHead() &&
+           (type == FrameType::kSeal || other.type == FrameType::kSeal || range().Overlaps(other.range()));
+  }
   // See FrameType::kRead. Empty for other requests.
   ByteRange GetWriteBackRange() const {
-    return {offset, type == FrameType::kRead && IsBackground() ? std::min(sequence, kMaxWriteBackLength) : 0};
+    const bool may_announce = type == FrameType::kRead && IsBackground() && !IsSnapshotAccess();
+    return {offset, may_announce ? std::min(sequence, kMaxWriteBackLength) : 0};
   }
 };
 static_assert(sizeof(FrameHeader) == 88 && std::endian::native == std::endian::little);

@@ -111,6 +111,13 @@ pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout upd
   return update;
 }
 
+const pb::SnapshotCopy* FindSnapshotCopy(const pb::SnapshotList& list, SnapshotId snapshot_id) {
+  for (const pb::SnapshotCopy& copy : list.copies()) {
+    if (copy.description().snapshot_id() == snapshot_id) return &copy;
+  }
+  return nullptr;
+}
+
 uint64_t HashHostName(std::string_view host) { return XXH64(host.data(), host.size(), 0); }
 
 pb::StoredGrant MakeStoredGrant(const pb::AccessGrant& grant) {

@@ -68,6 +68,16 @@ inline int GetFullLayoutSize(const pb::VolumeLayout& layout) { return GetReplica
 // Returns `update` with the larger size. A restore of etcd can lose a resize that a guest has seen.
 pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout update);
 
+inline bool IsReadableCopy(const pb::SnapshotCopy& copy) {
+  return copy.state() == pb::SnapshotCopy::CONFIRMED && !copy.has_lost_writes();
+}
+// See pb::SnapshotSummary.
+inline bool IsCompleteCopy(const pb::SnapshotCopy& copy) {
+  return IsReadableCopy(copy) && !copy.description().is_backfill_base();
+}
+// Returns null if `list` has no copy of the snapshot in any state.
+const pb::SnapshotCopy* FindSnapshotCopy(const pb::SnapshotList& list, SnapshotId snapshot_id);
+
 // The value of StoredGrant.host_hash.
 uint64_t HashHostName(std::string_view host);
 pb::StoredGrant MakeStoredGrant(const pb::AccessGrant& grant);

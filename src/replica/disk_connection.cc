@@ -75,10 +75,18 @@ void DiskConnection::HandleStreamRequest(Frame request) {
     case FrameType::kReleaseResync:
       stream_->ReleaseResync();
       return SendStatus(header, absl::OkStatus());
+    case FrameType::kSetSnapshot:
+      return HandleSetSnapshot(request);
+    case FrameType::kGetChanges:
+      return HandleGetChanges(request);
     default:
+      if (header.IsSnapshotAccess() || header.type == FrameType::kSeal) [[unlikely]] {
+        const absl::Status status = disk_.replica_table.snapshots().CheckDiskRequest(request);
+        if (!status.ok()) return SendStatus(header, status);
+      }
       if (header.IsWrite() && !stream_->replica().IsInsideVolume(header.range())) {
         return SendError(
-            header, FrameStatus::kInvalidRequest,
+            header, header.IsSnapshotAccess() ? FrameStatus::kIoError : FrameStatus::kInvalidRequest,
             fmt::format("offset={} length={} exceeds the volume's size", header.offset, header.length));
       }
       return stream_->SubmitDiskRequest(std::move(request));
@@ -145,8 +153,9 @@ void DiskConnection::HandleOpen(const Frame& request) {
   if (const auto& grant = guard_.grant()) replica->AdoptGrant(*grant);
   replica->OpenStream(
       message.stream(), message.accepts_read_only(), [this] { Close(); },
-      [this, header](absl::StatusOr<pb::OpenReply> reply) {
+      [this, header, replica](absl::StatusOr<pb::OpenReply> reply) {
         if (reply.ok()) {
+          *reply->mutable_snapshots() = disk_.replica_table.snapshots().StartStream(replica->id());
           reply->set_supports_probe_writes(true);
           return SendResult(header, SerializeMessage(*reply));
         }
@@ -193,6 +202,27 @@ void DiskConnection::HandleClearIntent(const Frame& request) {
       AdmitMetadataUpdate(request.header, stream_->replica())) {
     stream_->replica().ClearIntent(message, MakeReplyCallback(request.header));
   }
+}
+
+void DiskConnection::HandleSetSnapshot(const Frame& request) {
+  pb::SetSnapshotRequest message;
+  if (!ParseRequest(request, message)) return;
+  SnapshotTable& snapshots = disk_.replica_table.snapshots();
+  const ReplicaId replica_id = stream_->replica().id();
+  snapshots.ApplyRequest(
+      replica_id, message,
+      scope_.Bind([this, &snapshots, replica_id, header = request.header](const absl::Status& status) {
+        status.ok() ? SendResult(header, SerializeMessage(snapshots.ListCopies(replica_id)))
+                    : SendStatus(header, status);
+      }));
+}
+
+void DiskConnection::HandleGetChanges(const Frame& request) {
+  pb::GetChangesRequest message;
+  if (!ParseRequest(request, message)) return;
+  const auto reply = disk_.replica_table.snapshots().GetChanges(stream_->replica().id(), message);
+  reply.ok() ? SendResult(request.header, SerializeMessage(*reply))
+             : SendStatus(request.header, reply.status());
 }
 
 void DiskConnection::HandleGetProgress(const Frame& request) {

@@ -38,6 +38,8 @@ class DiskConnection final : public HostConnection {
   void HandleOpen(const Frame& request);
   void HandleStoreRecord(const Frame& request);
   void HandleClearIntent(const Frame& request);
+  void HandleSetSnapshot(const Frame& request);
+  void HandleGetChanges(const Frame& request);
   void HandleGetProgress(const Frame& request);
   void HandleWatchReadLatency(const Frame& request);
   void AnswerWatchIfChanged();

@@ -72,6 +72,8 @@ class DiskServiceImpl final : public DiskService {
       ReportMountedDisk(report);
       ReportIntegrity(*mounted_->store, report);
       ReportTrend(report);
+      if (auto summary = mounted_->replica_table.snapshots().SummarizeCopies())
+        *report.mutable_snapshots() = *std::move(summary);
     }
     absl::Status error = IsMounted() ? mounted_->prober.GetPersistentError() : mount_error_;
     if (IsMounted()) error.Update(mounter_.GetSpaceError());
@@ -107,6 +109,7 @@ class DiskServiceImpl final : public DiskService {
       entry.set_min_generation(replica->min_generation().value_or(0));
       entry.set_is_unconfirmed(!replica->min_generation());
       entry.set_open(replica->IsOpen());
+      *entry.mutable_snapshots() = mounted_->replica_table.snapshots().ListCopies(replica_id).copies();
       for (const WriteMark mark : mounted_->store->GetMountHistory()) {
         *entry.add_mount_history() = EncodeMark(mark);
       }
@@ -189,6 +192,11 @@ class DiskServiceImpl final : public DiskService {
     if (!IsMounted()) return FailUnmounted(std::move(callback));
     copier_->CopyReplica(request.source_replica_id(), request.target().replica_id(),
                          DeferCallback(std::move(callback)));
+  }
+
+  void DeleteSnapshot(const pb::DeleteSnapshotRequest& request, StatusCallback callback) override {
+    if (!IsMounted()) return FailUnmounted(std::move(callback));
+    mounted_->replica_table.DeleteSnapshot(request, DeferCallback(std::move(callback)));
   }
 
   void CheckMark(const pb::DiskMark& mark, StatusCallback callback) override {

@@ -74,11 +74,12 @@ class DiskService {
   // Stores `cluster_id` on a mounted disk that has none. After an error, calls have no effect for a while.
   virtual void StoreClusterId(ClusterId cluster_id) = 0;
 
-  // proto/server.proto states the contracts of these four. They ignore `disk_id`.
+  // proto/server.proto states the contracts of these five. They ignore `disk_id`.
   virtual void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
   virtual void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
   virtual void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
   virtual void CopyReplica(const pb::CopyReplicaRequest& request, StatusCallback callback) = 0;
+  virtual void DeleteSnapshot(const pb::DeleteSnapshotRequest& request, StatusCallback callback) = 0;
 
   // Checks a mark that the controller holds. If the disk does not cover it, durably flags the replicas that
   // it names as rolled back, except those that a host has checked against its own marks.

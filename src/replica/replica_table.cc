@@ -19,7 +19,7 @@ absl::Status ValidateRequest(const pb::ReplicaRequest& request) {
 }
 
 // A layout can come from a host after a restore of etcd, and so can name the replica of another volume.
-absl::Status CheckVolumeId(const LocalReplica& replica, const pb::ReplicaRequest& request) {
+absl::Status CheckVolumeId(const LocalReplica& replica, const auto& request) {
   if (replica.metadata().volume_id() == request.volume_id()) return absl::OkStatus();
   return absl::NotFoundError(fmt::format("replica_id={:016x} does not belong to volume_id={:016x}",
                                          request.replica_id(), request.volume_id()));
@@ -86,6 +86,14 @@ void ReplicaTable::DeleteReplica(const pb::ReplicaRequest& request, StatusCallba
       replica_id, [=, this] { StartDelete(replica_id); }, std::move(callback));
 }
 
+void ReplicaTable::DeleteSnapshot(const pb::DeleteSnapshotRequest& request, StatusCallback callback) {
+  const absl::StatusOr<LocalReplica*> replica = FindReplica(request.replica_id());
+  if (!replica.ok()) return callback(absl::OkStatus());
+  if (absl::Status status = CheckVolumeId(**replica, request); !status.ok())
+    return callback(std::move(status));
+  snapshots_.DeleteCopy({request.replica_id(), request.snapshot_id()}, std::move(callback));
+}
+
 void ReplicaTable::QueueCommand(ReplicaId replica_id, Task start, StatusCallback callback) {
   if (command_count_ >= kMaxCommandCount) {
     return callback(absl::UnavailableError(
@@ -109,6 +117,17 @@ void ReplicaTable::FinishCommand(ReplicaId replica_id, absl::Status status) {
   }
 }
 
+absl::Status ReplicaTable::CheckParent(const pb::ReplicaRequest& request) const {
+  const absl::StatusOr<LocalReplica*> parent = FindReplica(request.parent_replica_id());
+  if (!parent.ok() || (*parent)->metadata().rolled_back()) {
+    return absl::FailedPreconditionError(
+        fmt::format("parent_replica_id={:016x} is missing or rolled back", request.parent_replica_id()));
+  }
+  pb::ReplicaLabel label;
+  return snapshots_.CheckCloneParent({request.parent_replica_id(), request.parent_snapshot_id()},
+                                     label.ParseFromString(request.label()) ? label.size_bytes() : 0);
+}
+
 void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
   const ReplicaId replica_id = request.replica_id();
   if (replicas_.contains(replica_id))
@@ -117,7 +136,7 @@ void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
   metadata.set_volume_id(request.volume_id());
   metadata.set_label(request.label());
   if (request.is_replacement()) metadata.mutable_record();
-  store_.CreateReplica(replica_id, metadata.SerializeAsString(), [this, replica_id](absl::Status status) {
+  const auto finish = [this, replica_id](absl::Status status) {
     // The store retries a creation that failed, so it may hold the replica already or soon.
     if (absl::IsAlreadyExists(status)) {
       status = absl::c_linear_search(store_.ListReplicas(), replica_id)
@@ -125,7 +144,13 @@ void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
                    : absl::UnavailableError(status.message());
     }
     FinishCommand(replica_id, status.ok() ? LoadReplica(replica_id, /*is_new=*/true) : status);
-  });
+  };
+  if (request.parent_replica_id() == 0 && request.parent_snapshot_id() == 0)
+    return store_.CreateReplica(replica_id, metadata.SerializeAsString(), finish);
+  if (absl::Status status = CheckParent(request); !status.ok())
+    return FinishCommand(replica_id, std::move(status));
+  store_.GetSnapshotStore().CreateClone(replica_id, metadata.SerializeAsString(),
+                                        {request.parent_replica_id(), request.parent_snapshot_id()}, finish);
 }
 
 // After a failure the replica stays hidden from hosts, since the store retries the deletion.

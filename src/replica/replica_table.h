@@ -8,6 +8,7 @@
 #include "base/event_loop.h"
 #include "proto/server.pb.h"
 #include "replica/local_replica.h"
+#include "replica/snapshot_table.h"
 
 namespace sidewinder {
 
@@ -23,10 +24,13 @@ class ReplicaTable {
   // Excludes replicas that are being created or deleted.
   const std::map<ReplicaId, std::unique_ptr<LocalReplica>>& replicas() const { return replicas_; }
   absl::StatusOr<LocalReplica*> FindReplica(ReplicaId replica_id) const;
+  SnapshotTable& snapshots() { return snapshots_; }
+  const SnapshotTable& snapshots() const { return snapshots_; }
 
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback);
+  void DeleteSnapshot(const pb::DeleteSnapshotRequest& request, StatusCallback callback);
   void CheckMark(const pb::DiskMark& disk_mark, StatusCallback callback);
 
  private:
@@ -40,12 +44,14 @@ class ReplicaTable {
   void QueueCommand(ReplicaId replica_id, Task start, StatusCallback callback);
   void FinishCommand(ReplicaId replica_id, absl::Status status);
   void StartCreate(const pb::ReplicaRequest& request);
+  absl::Status CheckParent(const pb::ReplicaRequest& request) const;
   void StartDelete(ReplicaId replica_id);
   absl::Status LoadReplica(ReplicaId replica_id, bool is_new);
 
   EventLoop& loop_;
   Store& store_;
   GenerationStore& generations_;
+  SnapshotTable snapshots_{store_};
   IntentListBudget intent_list_budget_{loop_};
   std::map<ReplicaId, std::unique_ptr<LocalReplica>> replicas_;
   std::map<ReplicaId, std::deque<Command>> commands_;

@@ -3,6 +3,7 @@
 #include "protocol/frame.h"
 #include "protocol/messages.h"
 #include "replica/local_replica.h"
+#include "replica/snapshot_table.h"
 
 namespace sidewinder {
 
@@ -17,6 +18,9 @@ void StartStoreOperation(Store& store, LocalReplica& replica, Frame request, Cal
   };
 
   const FrameHeader& header = request.header;
+  if (header.IsSnapshotAccess() || header.type == FrameType::kSeal) [[unlikely]]
+    return StartSnapshotOperation(store.GetSnapshotStore(), replica.id(), std::move(request),
+                                  std::move(finish));
   const TrafficClass traffic_class = header.IsBackground() ? TrafficClass::kBackground : TrafficClass::kGuest;
   if (header.IncludesFailedWrites())
     return store.ReadWithFailedWrites(replica.id(), header.range(), std::move(finish));

@@ -80,7 +80,7 @@ bool Stream::TrackWriteBack(const FrameHeader& request) {
 }
 
 void Stream::StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started) {
-  const bool is_write_back = TrackWriteBack(request.header);
+  const bool is_write_back = !request.header.IsSnapshotAccess() && TrackWriteBack(request.header);
   auto finish = [&disk = disk_, self = self_, header = request.header, started,
                  is_write_back](absl::StatusOr<Buffer> data) {
     if (data.ok()) CountRequest(disk, header, is_write_back);

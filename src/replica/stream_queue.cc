@@ -10,9 +10,9 @@ namespace {
 // Returns the position after the last write that `request` must follow, or the beginning if there is none.
 std::deque<QueuedRequest>::const_iterator FindEarliestPosition(const std::deque<QueuedRequest>& queue,
                                                                const FrameHeader& request) {
-  if (!request.IsWrite()) return queue.begin();
+  if (!request.ChangesHead()) return queue.begin();
   const auto is_overlapping_write = [&request](const Frame& queued) {
-    return queued.header.IsWrite() && queued.header.range().Overlaps(request.range());
+    return queued.header.IsOrderedWith(request);
   };
   return std::find_if(queue.rbegin(), queue.rend(), is_overlapping_write).base();
 }

@@ -59,9 +59,15 @@ class ServerRpcService final : public pb::ServerService::Service {
     return ToGrpcStatus(CallDisk(*context, request->target().disk_id(), &DiskService::CopyReplica, *request));
   }
 
-  grpc::Status ListReplicas(grpc::ServerContext* context, const pb::ListReplicasRequest*,
+  grpc::Status DeleteSnapshot(grpc::ServerContext* context, const pb::DeleteSnapshotRequest* request,
+                              pb::ReplicaReply*) override {
+    return ToGrpcStatus(CallDisk(*context, request->disk_id(), &DiskService::DeleteSnapshot, *request));
+  }
+
+  grpc::Status ListReplicas(grpc::ServerContext* context, const pb::ListReplicasRequest* request,
                             pb::ListReplicasReply* reply) override {
-    return ToGrpcStatus(CollectReplicas(*context, *reply));
+    return ToGrpcStatus(
+        CollectReplicas(*context, {request->volume_ids().begin(), request->volume_ids().end()}, *reply));
   }
 
   grpc::Status GetServerReport(grpc::ServerContext* context, const pb::GetServerReportRequest* request,
@@ -134,7 +140,8 @@ class ServerRpcService final : public pb::ServerService::Service {
     return report;
   }
 
-  absl::Status CollectReplicas(const grpc::ServerContext& context, pb::ListReplicasReply& reply) {
+  absl::Status CollectReplicas(const grpc::ServerContext& context, const std::set<VolumeId>& volume_ids,
+                               pb::ListReplicasReply& reply) {
     SW_RETURN_IF_ERROR(Authorize(context));
     for (const auto& deletion : deletions_.ListEntries()) reply.add_deleted_volume_ids(deletion[0]);
     for (uint32_t index = 0; index < config_.disk_paths.size(); ++index) {
@@ -145,7 +152,10 @@ class ServerRpcService final : public pb::ServerService::Service {
           [promise](DiskService& service) { promise->set_value(service.ListReplicas()); },
           [promise] { promise->set_value({}); }));
       SW_RETURN_IF_ERROR(WaitUntilReady(context, replicas));
-      for (pb::StoredReplica& replica : replicas.get()) *reply.add_replicas() = std::move(replica);
+      for (pb::StoredReplica& replica : replicas.get()) {
+        if (volume_ids.empty() || volume_ids.contains(replica.volume_id()))
+          *reply.add_replicas() = std::move(replica);
+      }
     }
     return absl::OkStatus();
   }

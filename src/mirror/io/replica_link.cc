@@ -51,7 +51,7 @@ bool WakesOnReply(const FrameHeader& request) {
 // Gives `reply` the form in which a server refuses to read a failed write.
 void RefuseUnflushedData(const Replica& replica, const FrameHeader& request, Frame& reply) {
   const bool returns_data = request.type == FrameType::kRead || request.type == FrameType::kHash;
-  if (!returns_data || request.IncludesFailedWrites() || !IsSuccessful(reply) ||
+  if (!returns_data || request.IncludesFailedWrites() || request.IsSnapshotAccess() || !IsSuccessful(reply) ||
       !replica.FindUnflushedRanges().Overlaps(request.range()))
     return;
   reply.header.status = FrameStatus::kIoError;

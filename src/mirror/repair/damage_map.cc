@@ -5,6 +5,7 @@
 namespace sidewinder {
 
 bool DamageMap::RecordReply(const FrameHeader& request, const Frame& reply) {
+  if (request.IsSnapshotAccess()) return false;
   if (reply.header.status != FrameStatus::kOk) {
     const std::vector<ByteRange> ranges = ParseDamagedRanges(request.range(), reply);
     if (ranges.empty()) return false;

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "mirror/snapshots/backfill.h"
+
+namespace sidewinder {
+
+// Gives every in-sync replica every snapshot that any replica has, one copy at a time, and deletes the copies
+// that failed cuts and backfills have left. No error of its own ejects a replica.
+class Backfiller {
+ public:
+  Backfiller(MirrorContext& context, SnapshotInventory& inventory, SnapshotCutter& cutter)
+      : context_(context), inventory_(inventory), cutter_(cutter) {}
+
+  void Advance();
+
+  bool HasWork() const { return planned_state_ != GetState(); }
+  // Of the last step, until one succeeds.
+  const absl::Status& error() const { return error_; }
+
+ private:
+  // Everything on which a plan depends.
+  using State = std::tuple<uint64_t, uint64_t, ReplicaMask, ReplicaMask, ReplicaMask, bool>;
+
+  State GetState() const;
+  // Returns false if there is nothing to do.
+  bool StartStep();
+  void CutBase();
+  void RecordResult(const absl::Status& status);
+
+  MirrorContext& context_;
+  SnapshotInventory& inventory_;
+  SnapshotCutter& cutter_;
+  std::optional<State> planned_state_;  // Set while that state needs no step.
+  std::optional<Backfill> backfill_;
+  bool is_request_outstanding_ = false;
+  int failure_count_ = 0;  // Since the last progress of a backfill.
+  int base_count_ = 0;     // The bases cut since then.
+  bool has_deletion_failed_ = false;
+  MonotonicTime retry_time_;
+  absl::Status error_;
+  CallbackScope scope_;
+};
+
+}  // namespace sidewinder

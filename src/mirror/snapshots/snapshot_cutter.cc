@@ -1,0 +1,178 @@
+#include "mirror/snapshots/snapshot_cutter.h"
+
+#include "base/coverage.h"
+#include "fmt/format.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kCutTimeout = 30s;
+// After the first confirmation, the reply waits this long for the other replicas.
+constexpr Duration kLastCopyTimeout = 1s;
+// A write's reply does not wake the mirror.
+constexpr Duration kCutPollInterval = 5ms;
+
+}  // namespace
+
+void SnapshotCutter::CreateSnapshot(pb::SnapshotDescription description,
+                                    ResultCallback<pb::CreateSnapshotReply> callback) {
+  constexpr size_t kMaxCutCount = 64;
+  if (cuts_.size() >= kMaxCutCount)
+    return callback(
+        absl::UnavailableError(fmt::format("{} snapshots of the volume are waiting", kMaxCutCount)));
+  description.clear_snapshot_id();
+  cuts_.push_back({std::move(description), std::move(callback), context_.clock.GetTime() + kCutTimeout});
+  context_.clock.WakeNow();
+}
+
+bool SnapshotCutter::IsCutting(SnapshotId snapshot_id) const {
+  return std::ranges::any_of(cuts_,
+                             [=](const Cut& cut) { return cut.description.snapshot_id() == snapshot_id; });
+}
+
+void SnapshotCutter::Advance() {
+  for (auto cut = cuts_.begin(); cut != cuts_.end();) {
+    const bool is_finished = cut->copies.empty() ? TryStartCut(*cut) : AdvanceCopies(*cut);
+    cut = is_finished ? cuts_.erase(cut) : std::next(cut);
+  }
+}
+
+void SnapshotCutter::FailCuts(const absl::Status& error) {
+  scope_.Reset();
+  for (Cut& cut : std::exchange(cuts_, {})) {
+    if (cut.callback) cut.callback(error);
+  }
+}
+
+absl::Status SnapshotCutter::CheckPreconditions(const pb::SnapshotDescription& description) const {
+  if (context_.layout().has_mismatch() || !context_.divergence.disputed_blocks().IsEmpty())
+    return absl::FailedPreconditionError("the volume's replicas differ; scrub it with a replica to keep");
+  if (context_.layout().revert_snapshot_id() != 0 && !description.is_backfill_base())
+    return absl::FailedPreconditionError("the volume is being reverted");
+  for (const Replica* replica : context_.replicas.Select(context_.replicas.GetMask(&Replica::IsReadable) &
+                                                         ~inventory_.GetListedMask())) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} runs a release without snapshots", replica->location().server()));
+  }
+  return absl::OkStatus();
+}
+
+ReplicaMask SnapshotCutter::SelectRecipients() const {
+  if (!CanSubmitToEqualReplicas(context_)) return 0;
+  ReplicaMask mask = context_.replicas.GetMask(&Replica::IsReadable) &
+                     ~context_.replicas.GetMask(&Replica::is_failing_writes);
+  for (const auto& [sequence, write] : write_path_.pending_writes()) mask &= ~write->failed_mask;
+  return mask;
+}
+
+bool SnapshotCutter::AnswerRepeatedRequest(Cut& cut) {
+  for (const auto& [snapshot_id, description] : inventory_.ListSnapshots()) {
+    if (cut.description.is_backfill_base() || description->request_id() != cut.description.request_id() ||
+        description->generation() != context_.attach.fence().generation())
+      continue;
+    CountRareBranch("snapshot.request_repeated");
+    pb::CreateSnapshotReply reply;
+    *reply.mutable_description() = *description;
+    for (const Replica* replica : context_.replicas.Select(inventory_.GetHolderMask(snapshot_id)))
+      reply.add_confirmed_replica_ids(replica->id());
+    cut.callback(std::move(reply));
+    return true;
+  }
+  return false;
+}
+
+bool SnapshotCutter::TryStartCut(Cut& cut) {
+  if (AnswerRepeatedRequest(cut)) return true;
+  const bool has_running_twin = std::ranges::any_of(cuts_, [&](const Cut& other) {
+    return !other.copies.empty() && other.callback &&
+           other.description.request_id() == cut.description.request_id();
+  });
+  const ReplicaMask recipient_mask = has_running_twin ? 0 : SelectRecipients();
+  absl::Status error = CheckPreconditions(cut.description);
+  if (recipient_mask == 0 && context_.clock.CheckDeadline(cut.deadline))
+    error.Update(
+        absl::UnavailableError("the volume's replicas are being reconciled, or none accepts writes"));
+  if (!error.ok()) {
+    cut.callback(error);
+    return true;
+  }
+  if (recipient_mask == 0) {
+    CountRareBranch("snapshot.cut_waits");
+    context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+    return false;
+  }
+  cut.description.set_snapshot_id(std::max<SnapshotId>(context_.environment.loop.GenerateRandom(), 1));
+  cut.description.set_size_bytes(context_.layout().size_bytes());
+  cut.description.set_generation(context_.attach.fence().generation());
+  cut.description.set_write_sequence(context_.writes.last_sequence());
+  for (Replica* replica : context_.replicas.Select(recipient_mask)) SendSeal(cut, *replica);
+  return false;
+}
+
+void SnapshotCutter::SendSeal(Cut& cut, Replica& replica) {
+  Copy& copy = cut.copies.emplace_back(Copy{StreamHandle(replica), replica.write_failure_count()});
+  // It has the sequence of the next write, whose wait a server's report about it explains.
+  replica.link.Send({.type = FrameType::kSeal, .sequence = context_.writes.last_sequence() + 1},
+                    SerializeMessage(cut.description),
+                    scope_.Bind([this, &cut, &copy, &replica](const FrameHeader&, const Frame& reply) {
+                      copy.state = IsSuccessful(reply) ? CopyState::kSealed : CopyState::kRejected;
+                      cut.error.Update(GetSnapshotReplyStatus(replica.location().server(), reply));
+                      context_.clock.WakeNow();
+                    }));
+}
+
+bool SnapshotCutter::HasUnansweredWrite(const Replica& replica, uint64_t last_sequence) const {
+  if (replica.difference.trailing_write_count() > 0) return true;
+  for (const auto& [sequence, write] : write_path_.pending_writes()) {
+    if (sequence > last_sequence) break;
+    if ((write->unanswered_mask & replica.mask()) != 0) return true;
+  }
+  return false;
+}
+
+void SnapshotCutter::AdvanceCopy(Cut& cut, Copy& copy) {
+  if (copy.state != CopyState::kSealed && copy.state != CopyState::kRejected) return;
+  const SnapshotId snapshot_id = cut.description.snapshot_id();
+  Replica* replica = copy.stream.FindReplica(context_.replicas);
+  if (replica == nullptr || copy.state == CopyState::kRejected ||
+      replica->write_failure_count() != copy.write_failure_count) {
+    CountRareBranch("snapshot.copy_abandoned");
+    copy.state = CopyState::kFailed;
+    cut.error.Update(absl::UnavailableError("a write or a connection failed during the snapshot"));
+    if (replica == nullptr) return;
+    return inventory_.SendRequest(*replica, MakeSnapshotRequest(pb::SetSnapshotRequest::DELETE, snapshot_id),
+                                  [](const absl::Status&) {});
+  }
+  if (HasUnansweredWrite(*replica, cut.description.write_sequence()))
+    return context_.clock.WakeAfter(kCutPollInterval);
+  copy.state = CopyState::kConfirming;
+  inventory_.SendRequest(*replica, MakeSnapshotRequest(pb::SetSnapshotRequest::CONFIRM, snapshot_id),
+                         scope_.Bind([this, &cut, &copy](const absl::Status& status) {
+                           copy.state = status.ok() ? CopyState::kConfirmed : CopyState::kFailed;
+                           cut.error.Update(status);
+                           if (!status.ok()) return inventory_.RequestRefresh();
+                           cut.deadline = std::min(cut.deadline, context_.clock.GetTime() + kLastCopyTimeout);
+                         }));
+}
+
+bool SnapshotCutter::AdvanceCopies(Cut& cut) {
+  bool is_finished = true;
+  pb::CreateSnapshotReply reply;
+  for (Copy& copy : cut.copies) {
+    AdvanceCopy(cut, copy);
+    if (copy.state == CopyState::kConfirmed) reply.add_confirmed_replica_ids(copy.stream.replica_id());
+    is_finished &= copy.state == CopyState::kConfirmed || copy.state == CopyState::kFailed;
+  }
+  if (!cut.callback || (!is_finished && !context_.clock.CheckDeadline(cut.deadline))) return is_finished;
+  if (reply.confirmed_replica_ids().empty()) {
+    std::exchange(cut.callback,
+                  nullptr)(is_finished ? cut.error : absl::UnavailableError("no replica has answered"));
+  } else {
+    *reply.mutable_description() = cut.description;
+    std::exchange(cut.callback, nullptr)(std::move(reply));
+  }
+  return is_finished;
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,136 @@
+#include "mirror/snapshots/snapshot_inventory.h"
+
+#include "base/refusal.h"
+#include "fmt/format.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr Duration kSnapshotListInterval = 10s;
+
+}  // namespace
+
+Replica* StreamHandle::FindReplica(const ReplicaSet& replicas) const {
+  Replica* replica = replicas.Find(replica_id_);
+  const bool is_current =
+      replica != nullptr && replica->IsUsable() && replica->link.stream_number() == stream_number_;
+  return is_current ? replica : nullptr;
+}
+
+bool CanSubmitToEqualReplicas(const MirrorContext& context) {
+  return context.attach.is_serving_guests() && context.divergence.unreconciled_blocks().IsEmpty() &&
+         !context.divergence.HasUnsettledRanges();
+}
+
+absl::Status GetSnapshotReplyStatus(const std::string& server, const Frame& reply) {
+  if (IsSuccessful(reply)) return absl::OkStatus();
+  if (IsDisconnected(reply))
+    return absl::UnavailableError(fmt::format("the connection to {} has ended", server));
+  const absl::Status error = GetReplyStatus(reply);
+  const bool is_precondition = absl::IsInternal(error) && IsRefusal(error);
+  return {is_precondition ? absl::StatusCode::kFailedPrecondition : error.code(),
+          fmt::format("{}: {}", server, std::string(error.message()))};
+}
+
+pb::SetSnapshotRequest MakeSnapshotRequest(pb::SetSnapshotRequest::Action action, SnapshotId snapshot_id) {
+  pb::SetSnapshotRequest request;
+  request.set_action(action);
+  request.mutable_description()->set_snapshot_id(snapshot_id);
+  return request;
+}
+
+void SnapshotInventory::RecordOpen(const Replica& replica) {
+  RecordList(replica, replica.open_state.reply().snapshots());
+}
+
+void SnapshotInventory::RecordList(const Replica& replica, pb::SnapshotList list) {
+  Entry& entry = entries_[replica.slot_index];
+  entry.replica_id = replica.id();
+  entry.list = std::move(list);
+  entry.refresh_time = entry.list.copies().empty()
+                           ? MonotonicTime::max()
+                           : context_.clock.GetTime() + context_.AddJitter(kSnapshotListInterval);
+  is_unused_ &= entry.list.copies().empty();
+  ++version_;
+}
+
+void SnapshotInventory::RequestRefresh() {
+  for (Entry& entry : entries_) entry.refresh_time = context_.clock.GetTime();
+  context_.clock.WakeNow();
+}
+
+void SnapshotInventory::Advance() {
+  for (Replica* replica : context_.replicas.Select(GetListedMask())) {
+    Entry& entry = entries_[replica->slot_index];
+    if (entry.is_refreshing || !context_.clock.CheckDeadline(entry.refresh_time)) continue;
+    entry.is_refreshing = true;
+    entry.refresh_time = context_.clock.GetTime() + kSnapshotListInterval;
+    SendRequest(*replica, {}, [&entry](const absl::Status&) { entry.is_refreshing = false; });
+  }
+}
+
+ReplicaMask SnapshotInventory::GetListedMask() const {
+  return context_.replicas.GetMask([](const Replica& replica) {
+    return replica.IsUsable() && replica.open_state.reply().has_snapshots();
+  });
+}
+
+bool SnapshotInventory::AreAllListed() const {
+  return context_.replicas.GetMask([](const Replica& replica) {
+    return !replica.IsUsable() && replica.CanRejoin() && !replica.HasLostData();
+  }) == 0;
+}
+
+const pb::SnapshotList& SnapshotInventory::GetList(const Replica& replica) const {
+  const Entry& entry = entries_[replica.slot_index];
+  return entry.replica_id == replica.id() ? entry.list : pb::SnapshotList::default_instance();
+}
+
+bool SnapshotInventory::IsDeleted(SnapshotId snapshot_id) const {
+  return std::ranges::count(context_.layout().deleted_snapshot_ids(), snapshot_id) > 0;
+}
+
+ReplicaMask SnapshotInventory::GetHolderMask(SnapshotId snapshot_id) const {
+  if (IsDeleted(snapshot_id)) return 0;
+  return GetListedMask() & context_.replicas.GetMask([&](const Replica& replica) {
+    const pb::SnapshotCopy* copy = FindSnapshotCopy(GetList(replica), snapshot_id);
+    return copy != nullptr && IsReadableCopy(*copy);
+  });
+}
+
+std::map<SnapshotId, const pb::SnapshotDescription*> SnapshotInventory::ListSnapshots() const {
+  std::map<SnapshotId, const pb::SnapshotDescription*> snapshots;
+  for (const Replica* replica : context_.replicas.Select(GetListedMask())) {
+    for (const pb::SnapshotCopy& copy : GetList(*replica).copies()) {
+      const SnapshotId snapshot_id = copy.description().snapshot_id();
+      if (IsReadableCopy(copy) && !IsDeleted(snapshot_id)) snapshots[snapshot_id] = &copy.description();
+    }
+  }
+  return snapshots;
+}
+
+std::pair<SnapshotId, std::vector<ByteRange>> SnapshotInventory::TakeDamage(const Replica& replica) {
+  pb::SnapshotList& list = entries_[replica.slot_index].list;
+  if (!list.has_damaged_ranges()) return {};
+  auto ranges = DecodeRanges(list.damaged_ranges()).value_or(std::vector<ByteRange>());
+  list.clear_damaged_ranges();
+  return {list.damaged_snapshot_id(), std::move(ranges)};
+}
+
+void SnapshotInventory::SendRequest(Replica& replica, const pb::SetSnapshotRequest& request,
+                                    StatusCallback callback) {
+  replica.link.Send({.type = FrameType::kSetSnapshot}, SerializeMessage(request),
+                    scope_.Bind([this, &replica, callback = std::move(callback)](const FrameHeader&,
+                                                                                 const Frame& reply) mutable {
+                      absl::Status status = GetSnapshotReplyStatus(replica.location().server(), reply);
+                      pb::SnapshotList list;
+                      if (status.ok() && !ParseMessage(reply.payload, list))
+                        status = absl::InternalError("the reply is not a SnapshotList");
+                      if (status.ok()) RecordList(replica, std::move(list));
+                      context_.clock.WakeNow();
+                      callback(std::move(status));
+                    }));
+}
+
+}  // namespace sidewinder

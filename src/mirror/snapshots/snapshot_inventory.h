@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+
+#include "mirror/mirror_context.h"
+
+namespace sidewinder {
+
+// Names one stream of a replica. Unlike a reference, it may outlive both.
+class StreamHandle {
+ public:
+  StreamHandle() = default;
+  explicit StreamHandle(const Replica& replica)
+      : replica_id_(replica.id()), stream_number_(replica.link.stream_number()) {}
+
+  ReplicaId replica_id() const { return replica_id_; }
+  // Returns null once the stream has ended, or the replica is rolled back.
+  Replica* FindReplica(const ReplicaSet& replicas) const;
+
+ private:
+  ReplicaId replica_id_ = 0;
+  uint64_t stream_number_ = 0;
+};
+
+// True if the mirror accepts writes, and its in-sync replicas differ by at most the pending ones.
+bool CanSubmitToEqualReplicas(const MirrorContext& context);
+
+// Returns the error of a snapshot request's reply, with the name of its server.
+absl::Status GetSnapshotReplyStatus(const std::string& server, const Frame& reply);
+
+// Which replica has which snapshots, by its server's last list. A controller deletes copies without telling
+// the owner, so a list can be outdated: requests for such a copy fail, and lists are refreshed regularly.
+class SnapshotInventory {
+ public:
+  explicit SnapshotInventory(MirrorContext& context) : context_(context) {}
+
+  void RecordOpen(const Replica& replica);
+  // Refreshes the lists as due.
+  void Advance();
+  void RequestRefresh();
+
+  // True until a list has had a copy, so that volumes without snapshots skip all other work.
+  bool IsUnused() const { return is_unused_; }
+  // Changes with each list.
+  uint64_t version() const { return version_; }
+
+  // The usable replicas whose servers support snapshots.
+  ReplicaMask GetListedMask() const;
+  // True unless a replica that may return could have further snapshots.
+  bool AreAllListed() const;
+  // The last list of a replica, even of an ended stream.
+  const pb::SnapshotList& GetList(const Replica& replica) const;
+  // The listed replicas with a readable copy. 0 for a snapshot that the layout names as deleted.
+  ReplicaMask GetHolderMask(SnapshotId snapshot_id) const;
+  // The snapshots with a holder, backfill bases included. The pointers are valid until the next reply.
+  std::map<SnapshotId, const pb::SnapshotDescription*> ListSnapshots() const;
+  bool IsDeleted(SnapshotId snapshot_id) const;
+  // Returns the damage of the replica's last list, only once.
+  std::pair<SnapshotId, std::vector<ByteRange>> TakeDamage(const Replica& replica);
+
+  // Requires a listed replica. The reply updates its list, runs `callback`, and wakes the mirror.
+  void SendRequest(Replica& replica, const pb::SetSnapshotRequest& request, StatusCallback callback);
+
+ private:
+  struct Entry {
+    ReplicaId replica_id = 0;
+    pb::SnapshotList list;
+    MonotonicTime refresh_time;
+    bool is_refreshing = false;
+  };
+
+  void RecordList(const Replica& replica, pb::SnapshotList list);
+
+  MirrorContext& context_;
+  std::array<Entry, kMaxReplicaCount> entries_;  // By slot.
+  bool is_unused_ = true;
+  uint64_t version_ = 0;
+  CallbackScope scope_;
+};
+
+pb::SetSnapshotRequest MakeSnapshotRequest(pb::SetSnapshotRequest::Action action, SnapshotId snapshot_id);
+
+}  // namespace sidewinder

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "mirror/snapshots/backfiller.h"
+#include "mirror/snapshots/reverter.h"
+#include "mirror/snapshots/snapshot_repairer.h"
+
+namespace sidewinder {
+
+// Owns the components for the snapshots of one mirror. No other component depends on them.
+class SnapshotManager {
+ public:
+  SnapshotManager(MirrorContext& context, WritePath& write_path)
+      : context_(context), write_path_(write_path) {}
+
+  SnapshotInventory& inventory() { return inventory_; }
+  SnapshotCutter& cutter() { return cutter_; }
+  Reverter& reverter() { return reverter_; }
+
+  // Requires a mirror that serves.
+  void Advance();
+  void FailRequests(const absl::Status& error);
+  void AddToStatus(MirrorStatus& status) const;
+
+ private:
+  MirrorContext& context_;
+  WritePath& write_path_;
+  SnapshotInventory inventory_{context_};
+  SnapshotCutter cutter_{context_, write_path_, inventory_};
+  Backfiller backfiller_{context_, inventory_, cutter_};
+  SnapshotRepairer repairer_{context_, inventory_};
+  Reverter reverter_{context_, write_path_, inventory_};
+};
+
+}  // namespace sidewinder

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+
+#include "base/event_loop.h"
+#include "proto/data.pb.h"
+#include "protocol/frame.h"
+#include "store/snapshot_store.h"
+#include "store/store.h"
+
+namespace sidewinder {
+
+// The snapshots of one store, in the terms of the data protocol and of the controller's calls. The caller
+// checks that the requester may access the replica. A callback may run inside the call.
+class SnapshotTable {
+ public:
+  explicit SnapshotTable(Store& store) : store_(store), snapshots_(store.GetSnapshotStore()) {}
+
+  // Omits the copies that are being deleted.
+  pb::SnapshotList ListCopies(ReplicaId replica_id) const;
+  // Returns nothing if the disk has no snapshot, deleted ones included.
+  std::optional<pb::SnapshotSummary> SummarizeCopies() const;
+
+  // Deletes the sealed copies, since only the stream that sealed one knows whether it is valid. Lists the
+  // rest.
+  pb::SnapshotList StartStream(ReplicaId replica_id);
+  // Succeeds if the copy does not exist.
+  void DeleteCopy(SnapshotKey key, StatusCallback callback);
+  // Checks that a clone of `size_bytes` can inherit from the copy.
+  absl::Status CheckCloneParent(SnapshotKey key, uint64_t size_bytes) const;
+
+  // These two serve FrameType::kSetSnapshot and kGetChanges.
+  void ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequest& request, StatusCallback callback);
+  absl::StatusOr<pb::GetChangesReply> GetChanges(ReplicaId replica_id,
+                                                 const pb::GetChangesRequest& request) const;
+  // Must succeed before StartSnapshotOperation.
+  absl::Status CheckDiskRequest(const Frame& request) const;
+
+ private:
+  pb::SnapshotList ListCopies(ReplicaId replica_id, const std::map<SnapshotKey, RangeSet>& damage) const;
+  std::optional<pb::SnapshotCopy> FindCopy(SnapshotKey key) const;
+
+  Store& store_;
+  SnapshotStore& snapshots_;
+  std::multiset<SnapshotKey> deleted_keys_;  // With a deletion outstanding.
+  mutable uint64_t damage_list_count_ = 0;
+};
+
+// Runs a kSeal, or a request with kSnapshotFlag. `callback` gets the data read, or an empty buffer.
+void StartSnapshotOperation(SnapshotStore& snapshots, ReplicaId replica_id, Frame request,
+                            ResultCallback<Buffer> callback);
+
+}  // namespace sidewinder
