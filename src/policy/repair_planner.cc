@@ -114,6 +114,7 @@ std::optional<RepairStep> PlanMoveCancellation(const pb::VolumeRecord& volume, c
 // Whether a mirror could now resync a replica or finish a move.
 bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   if (!health.HasReadableReplica()) return false;
+  if (volume.layout().revert_snapshot_id() != 0) return true;
   int kept_source_count = 0;
   for (const ReplicaAssessment& replica : health.replicas) {
     if (replica.location->retiring() && !volume.layout().has_mismatch()) continue;

@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "spdlog/spdlog.h"
-#include "tests/unit/replica/test_server.h"
+#include "tests/unit/replica/snapshot_requests.h"
 
 namespace sidewinder {
 namespace {
@@ -29,8 +29,12 @@ Frame ConsumeLoadRequest(FuzzedDataProvider& input) {
   return {{.type = FrameType::kGetProgress}, SerializeMessage(request)};
 }
 
+SnapshotKey ConsumeSnapshotKey(FuzzedDataProvider& input) {
+  return {ConsumeReplicaId(input), input.ConsumeIntegralInRange<SnapshotId>(0, 3)};
+}
+
 Frame ConsumeFrame(FuzzedDataProvider& input) {
-  const auto type = static_cast<FrameType>(input.ConsumeIntegralInRange(1, 12));
+  const auto type = static_cast<FrameType>(input.ConsumeIntegralInRange(1, 16));
   const uint8_t flags = input.ConsumeBool() ? kBackgroundFlag : 0;
   const ByteRange range{input.ConsumeIntegral<uint8_t>() * kSectorSize << input.ConsumeIntegralInRange(0, 27),
                         input.ConsumeIntegralInRange(1, 512) * kSectorSize};
@@ -51,9 +55,30 @@ Frame ConsumeFrame(FuzzedDataProvider& input) {
       return ConsumeLoadRequest(input);
     case FrameType::kWrite:
       return MakeWriteRequest(range, number, flags, number);
+    case FrameType::kSeal:
+      return MakeSealRequest(number >> 2 & 3);
+    case FrameType::kSetSnapshot:
+      return MakeSetSnapshotRequest(
+          static_cast<pb::SetSnapshotRequest::Action>(input.ConsumeIntegralInRange(0, 5)), number >> 2 & 3,
+          number >> 4 & 3);
+    case FrameType::kGetChanges:
+      return MakeChangesRequest(number >> 2 & 3, number >> 4 & 3, range.offset);
     default:
       return MakeRangeRequest(type, range, flags);
   }
+}
+
+Frame ConsumeSnapshotAccess(FuzzedDataProvider& input) {
+  Frame request = MakeSnapshotAccess(ConsumeSnapshotKey(input).snapshot_id, ConsumeFrame(input));
+  if (input.ConsumeBool()) request.header.flags |= kChecksumFlag;
+  return request;
+}
+
+void SendSnapshotOrder(FuzzedDataProvider& input, DiskService& service) {
+  const auto ignore_status = [](const absl::Status&) {};
+  const SnapshotKey key = ConsumeSnapshotKey(input);
+  if (input.ConsumeBool()) return service.DeleteSnapshot(MakeSnapshotDeletion(key), ignore_status);
+  service.CreateReplica(MakeCloneRequest(ConsumeReplicaId(input), key), ignore_status);
 }
 
 void SendOrder(FuzzedDataProvider& input, DiskService& service) {
@@ -69,7 +94,7 @@ void SendOrder(FuzzedDataProvider& input, DiskService& service) {
 
 void RunStep(FuzzedDataProvider& input, TestServer& server, std::unique_ptr<TestClient>& client) {
   if (client->IsClosed()) client = server.ConnectClient();
-  switch (input.ConsumeIntegralInRange(0, 11)) {
+  switch (input.ConsumeIntegralInRange(0, 14)) {
     case 0:
       return client->connection().SendCopy(input.ConsumeBytes<uint8_t>(input.ConsumeIntegral<uint8_t>()));
     case 1:
@@ -84,6 +109,11 @@ void RunStep(FuzzedDataProvider& input, TestServer& server, std::unique_ptr<Test
     case 4:
     case 5:
       return server.scheduler.RunFor(input.ConsumeIntegral<uint8_t>() * 100us);
+    case 6:
+      return SendSnapshotOrder(input, server.service());
+    case 7:
+    case 8:
+      return static_cast<void>(client->SendRequest(ConsumeSnapshotAccess(input)));
     default:
       client->SendRequest(ConsumeFrame(input));
   }

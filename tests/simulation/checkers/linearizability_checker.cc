@@ -127,12 +127,72 @@ absl::Status LinearizabilityChecker::CheckSector(OperationId read_id, uint64_t o
   }
   if (!candidates.empty()) return absl::OkStatus();
 
-  std::vector<OperationId> expected_ids;
-  for (const Version& version : versions) {
-    if (FindSuccessor(versions, version, read_id) == nullptr) expected_ids.push_back(version.write_id);
-  }
   return absl::DataLossError(fmt::format("read {} returned write {} at offset={}, expected write {}", read_id,
-                                         write_id, offset, fmt::join(expected_ids, " or ")));
+                                         write_id, offset,
+                                         fmt::join(ListReadableIds(versions, read_id), " or ")));
+}
+
+std::vector<OperationId> LinearizabilityChecker::ListReadableIds(const Versions& versions, uint64_t time) {
+  std::vector<OperationId> write_ids;
+  for (const Version& version : versions) {
+    if (FindSuccessor(versions, version, time) == nullptr)
+      write_ids.push_back(version.is_zero ? 0 : version.write_id);
+  }
+  return write_ids;
+}
+
+absl::Status LinearizabilityChecker::IdentifySectors(uint64_t offset, std::span<const uint8_t> data,
+                                                     Contents& contents) const {
+  std::array<uint8_t, kSectorSize> expected;
+  for (; !data.empty(); data = data.subspan(kSectorSize), offset += kSectorSize) {
+    const OperationId write_id = GetWriteId(data);
+    FillSector(write_id, offset, expected.data());
+    if (std::memcmp(data.data(), expected.data(), kSectorSize) != 0)
+      return absl::DataLossError(fmt::format("offset={} has bytes that were never written there", offset));
+    if (write_id != 0) contents.write_ids[offset] = write_id;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status LinearizabilityChecker::CheckAtomicRead(OperationId read_id, const Contents& contents) const {
+  // The read took effect after the start of each write that it returned.
+  uint64_t time = read_id;
+  for (const auto& [offset, write_id] : contents.write_ids) {
+    if (!sectors_.contains(offset))
+      return absl::DataLossError(fmt::format("offset={} has the later write {}", offset, write_id));
+    time = std::max(time, write_id);
+  }
+  for (const auto& [offset, versions] : sectors_) {
+    const std::vector<OperationId> expected_ids = ListReadableIds(versions, time);
+    if (std::ranges::count(expected_ids, contents.GetWriteId(offset)) == 0 &&
+        !contents.damaged_ranges.Overlaps({offset, kSectorSize})) {
+      return absl::DataLossError(fmt::format("offset={} has write {}, expected write {} at time={}", offset,
+                                             contents.GetWriteId(offset), fmt::join(expected_ids, " or "),
+                                             time));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void LinearizabilityChecker::ReplaceContents(const Contents& contents) {
+  ++time_;
+  for (auto& [offset, versions] : sectors_) {
+    const OperationId write_id = contents.GetWriteId(offset);
+    versions = {{write_id, time_, time_, /*is_zero=*/write_id == 0, /*is_applied=*/true}};
+  }
+}
+
+absl::Status CompareContents(const LinearizabilityChecker::Contents& first,
+                             const LinearizabilityChecker::Contents& second) {
+  for (const auto& [contents, other] : {std::pair(&first, &second), std::pair(&second, &first)}) {
+    for (const auto& [offset, write_id] : contents->write_ids) {
+      if (other->GetWriteId(offset) == write_id || other->damaged_ranges.Overlaps({offset, kSectorSize}))
+        continue;
+      return absl::DataLossError(fmt::format("offset={} has write {} in one copy, and write {} in another",
+                                             offset, write_id, other->GetWriteId(offset)));
+    }
+  }
+  return absl::OkStatus();
 }
 
 const LinearizabilityChecker::Version* LinearizabilityChecker::FindSuccessor(const Versions& versions,

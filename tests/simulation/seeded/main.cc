@@ -50,7 +50,8 @@ class Summary {
     fmt::print("{} of {} seeds failed; {} guest requests, {} events\n", failure_count(), seed_count_,
                request_count_, event_count_);
     if (failure_count() > 0)
-      fmt::print("Replay one with: sidewinder-simulate --seed SEED --trace, and the same --force\n");
+      fmt::print(
+          "Replay one with: sidewinder-simulate --seed SEED --trace, and the same --force and --snapshots\n");
   }
 
   uint64_t failure_count() const { return failure_count_; }
@@ -76,6 +77,7 @@ struct Options {
   unsigned thread_count = 1;
   int trace_level = 0;
   bool prints_coverage = false;
+  bool uses_snapshots = false;
   std::vector<std::string> forced_fault_kinds;
 };
 
@@ -93,7 +95,7 @@ int RunSeeds(const Options& options) {
                            summary.failure_count() < options.max_failure_count;) {
         const uint64_t seed = options.first_seed + index;
         crash_message = fmt::format("FAILED seed={} crash: see the standard error\n", seed);
-        summary.AddResult(seed, RunSeed(seed, options.forced_fault_kinds));
+        summary.AddResult(seed, RunSeed(seed, options.forced_fault_kinds, options.uses_snapshots));
       }
     });
   }
@@ -118,6 +120,7 @@ int main(int argc, char** argv) {
   app.add_option("--force", options.forced_fault_kinds, "Fault kinds to enable in every seed")
       ->delimiter(',')
       ->check(CLI::IsMember(sidewinder::FaultGenerator::ListKindNames()));
+  app.add_flag("--snapshots", options.uses_snapshots, "Also create, delete and revert to snapshots");
   app.add_flag("--trace", options.trace_level,
                "Print faults and membership changes; twice, also each guest request");
   app.add_flag("--coverage", options.prints_coverage, "Print how often each rare branch ran");

@@ -8,6 +8,7 @@
 #include "protocol/messages.h"
 #include "tests/simulation/seeded/fault_generator.h"
 #include "tests/simulation/seeded/fault_rules.h"
+#include "tests/simulation/seeded/snapshot_workload.h"
 #include "tests/simulation/world/final_checks.h"
 #include "tests/simulation/world/idle_repair_check.h"
 #include "tests/simulation/world/trace.h"
@@ -23,7 +24,7 @@ constexpr Duration kRestoreTimeout = 10s;
 // How long a volume without an intact copy is observed for wrong answers.
 constexpr Duration kLostVolumeObservationPeriod = 5s;
 
-WorldConfig DrawWorldConfig(uint64_t seed) {
+WorldConfig DrawWorldConfig(uint64_t seed, bool uses_snapshots) {
   SeededRandom random(seed);
   WorldConfig config{.seed = random.DrawBits()};
   config.server_count = random.DrawElement({2, 3, 3, 4});
@@ -53,6 +54,9 @@ WorldConfig DrawWorldConfig(uint64_t seed) {
     config.three_replica_volume_count = random.DrawInteger(1, config.volume_count);
     config.server_count += random.DrawElement({0, 1, 2});
   }
+  // Such a disk has units of 16 KiB.
+  if (uses_snapshots && config.medium.size > kSmallDiskSize && random.DrawBool(0.2))
+    config.medium.size = 2560 * kGiB;
   spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms is_etcd_witness={}", seed,
                config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
                config.mirror.ejection_witness == EjectionWitness::kEtcd);
@@ -208,10 +212,11 @@ void CheckFinalState(World& world) {
   if (!world.IsStopped()) CheckStoredReplicas(world, healed_volume_ids);
 }
 
-// Counts the rare branches of the calling thread while it exists, and aims faults at them.
+// Counts the rare branches of the calling thread while it exists, and aims faults and snapshots at them.
 class BranchRecorder {
  public:
-  BranchRecorder(SeedResult& result, World& world, FaultGenerator& faults) {
+  BranchRecorder(SeedResult& result, World& world, FaultGenerator& faults,
+                 std::deque<SnapshotWorkload>& snapshots) {
     static thread_local std::function<void(const char*)> record_branch;
     SeededRandom& random = world.scheduler().random();
     record_branch = [&, fault_probability = random.DrawElement({0.0, 0.2, 0.6})](const char* name) {
@@ -219,6 +224,10 @@ class BranchRecorder {
                   "[{}]", name);
       if (random.DrawBool(fault_probability / static_cast<double>(++result.branch_counts[name])))
         faults.ScheduleImmediateFault();
+      for (SnapshotWorkload& workload : snapshots) {
+        if (random.DrawBool(0.1 / static_cast<double>(result.branch_counts[name])))
+          workload.ScheduleImmediateStep();
+      }
     };
     rare_branch_hook = [](const char* name) { record_branch(name); };
   }
@@ -227,18 +236,23 @@ class BranchRecorder {
 
 }  // namespace
 
-SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_kinds) {
+SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_kinds, bool uses_snapshots) {
   SeedResult result;
-  World world(DrawWorldConfig(seed));
+  World world(DrawWorldConfig(seed, uses_snapshots));
   SeededRandom& random = world.scheduler().random();
   std::deque<Workload> workloads;
   for (Guest& guest : world.guests())
     workloads.emplace_back(world.scheduler(), guest, DrawWorkloadConfig(random, world.config().medium.size));
   FaultGenerator faults(world, forced_fault_kinds);
-  const BranchRecorder recorder(result, world, faults);
+  std::deque<SnapshotWorkload> snapshots;
+  for (const Guest& guest : world.guests()) {
+    if (uses_snapshots) snapshots.emplace_back(world, guest.volume_id());
+  }
+  const BranchRecorder recorder(result, world, faults, snapshots);
 
   world.RunFor(random.DrawDuration(3s, 20s));
   faults.Stop();
+  for (SnapshotWorkload& workload : snapshots) workload.Stop();
   // Without load, no later write hides a difference between the replicas.
   if (random.DrawBool()) workloads.clear();
   world.RunFor(SimulatedController::kRecoveryDuration);
@@ -257,6 +271,11 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
     CheckIdleRepair(world, 1);
     wait_for_recovery();
   }
+  for (SnapshotWorkload& workload : snapshots) {
+    workload.CheckSnapshots();
+    wait_for_recovery();
+  }
+  snapshots.clear();
   faults.scratch_volume().CheckAndDelete();
   CheckFinalState(world);
   const bool is_restore_suspected = world.controller().etcd().cluster.restore_id() != 0 ||

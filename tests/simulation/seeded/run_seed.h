@@ -19,6 +19,7 @@ struct SeedResult {
 
 // Draws a cluster, workloads and faults from `seed`, runs them, ends the faults, and requires every volume to
 // heal. `forced_fault_kinds` are enabled in addition to those that `seed` draws.
-SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_kinds = {});
+SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_kinds = {},
+                   bool uses_snapshots = false);
 
 }  // namespace sidewinder

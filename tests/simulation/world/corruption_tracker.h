@@ -24,6 +24,7 @@ class CorruptionTracker {
   // The disk may damage data from now on.
   void SetCorruptDisk(const std::string& subject);
   bool IsCorruptDisk(const std::string& subject) const { return subject == corrupt_subject_; }
+  bool HasCorruptDisk() const { return !corrupt_subject_.empty(); }
   // The damage may also be in its journal, checkpoints or tables.
   void RecordMetadataDamage() { has_metadata_damage_ = true; }
   bool HasMetadataDamage(const std::string& subject) const {

@@ -22,16 +22,6 @@ std::vector<ByteRange> SplitIntoReads(const std::vector<ByteRange>& ranges) {
   return reads;
 }
 
-// Runs start(callback) and waits for the callback.
-template <typename Result, typename Start>
-absl::StatusOr<Result> WaitForResult(Scheduler& scheduler, Start start) {
-  std::optional<absl::StatusOr<Result>> result;
-  start([&](absl::StatusOr<Result> value) { result = std::move(value); });
-  if (!scheduler.RunUntil([&] { return result.has_value(); }))
-    return absl::DeadlineExceededError("the store does not answer");
-  return *std::move(result);
-}
-
 bool AreAllSectorsLost(World& world, VolumeId volume_id, const RangeSet& ranges) {
   for (const ByteRange range : ranges.GetRuns()) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {

@@ -4,6 +4,16 @@
 
 namespace sidewinder {
 
+// Runs start(callback) and waits for the callback.
+template <typename Result, typename Start>
+absl::StatusOr<Result> WaitForResult(Scheduler& scheduler, Start start) {
+  std::optional<absl::StatusOr<Result>> result;
+  start([&](absl::StatusOr<Result> value) { result = std::move(value); });
+  if (!scheduler.RunUntil([&] { return result.has_value(); }))
+    return absl::DeadlineExceededError("the store does not answer");
+  return *std::move(result);
+}
+
 // Starts a scrub if the volume has an owner, and reports any mismatch as a violation.
 void StartCheckedScrub(World& world, VolumeId volume_id, StatusCallback callback);
 

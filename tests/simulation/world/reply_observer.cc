@@ -17,7 +17,8 @@ class FrameParser {
       bytes = bytes.subspan(size);
       remaining_size_ -= size;
       if (remaining_size_ == 0 && !std::exchange(is_in_payload_, true)) {
-        std::memcpy(&header_, std::exchange(buffer_, {}).data(), sizeof(header_));
+        std::memcpy(&header_, buffer_.data(), sizeof(header_));
+        buffer_.clear();
         remaining_size_ = header_.payload_size;
       }
       if (remaining_size_ > 0) continue;

@@ -278,7 +278,7 @@ void SimulatedServer::RecordAcknowledgement(uint32_t disk_index, const pb::Store
 void SimulatedServer::RecordDataReply(uint32_t disk_index, ReplicaId replica_id, const Frame& reply) {
   const FrameHeader& header = reply.header;
   const auto volume_id = volume_ids_.find(replica_id);
-  if (volume_id == volume_ids_.end()) return;
+  if (volume_id == volume_ids_.end() || header.IsSnapshotAccess()) return;
   const bool is_disk_corrupt = world_.corruption().IsCorruptDisk(MakeDiskSubject(name(), disk_index));
   world_.intact_copies().RecordReply(volume_id->second, replica_id, header, is_disk_corrupt);
   if (is_disk_corrupt) world_.corruption().RecordReply(volume_id->second, reply);
@@ -393,8 +393,9 @@ void SimulatedServer::DeleteFillerReplicas() {
   }
 }
 
-void SimulatedServer::CallDiskService(void (DiskService::*method)(const pb::ReplicaRequest&, StatusCallback),
-                                      const pb::ReplicaRequest& request, StatusCallback callback) {
+template <typename Request>
+void SimulatedServer::CallDiskService(void (DiskService::*method)(const Request&, StatusCallback),
+                                      const Request& request, StatusCallback callback) {
   const absl::StatusOr<uint32_t> disk_index = group_->FindDiskIndex(request.disk_id());
   if (!disk_index.ok()) return callback(disk_index.status());
   std::invoke(method, *disks_[*disk_index].service, request, std::move(callback));
@@ -413,6 +414,10 @@ void SimulatedServer::DeleteReplica(const pb::ReplicaRequest& request, StatusCal
 
 void SimulatedServer::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) {
   CallDiskService(&DiskService::SetReplicaLabel, request, std::move(callback));
+}
+
+void SimulatedServer::DeleteSnapshot(const pb::DeleteSnapshotRequest& request, StatusCallback callback) {
+  CallDiskService(&DiskService::DeleteSnapshot, request, std::move(callback));
 }
 
 pb::ServerReport SimulatedServer::GetReport() const {
@@ -434,6 +439,7 @@ pb::ServerRegistration SimulatedServer::GetRegistration() const {
   pb::ServerRegistration registration;
   registration.set_start_unix_microseconds(start_time_ / 1us);
   registration.set_name(name());
+  registration.set_supports_snapshots(true);
   registration.set_data_address(GetAddress());
   registration.set_control_address(GetAddress());
   return registration;

@@ -59,6 +59,7 @@ class SimulatedServer final : public SimulatedNode {
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback);
   void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback);
+  void DeleteSnapshot(const pb::DeleteSnapshotRequest& request, StatusCallback callback);
   void ServeGrants(const pb::AccessGrantList& request, StatusCallback callback);
   void ServeReport(const pb::GetServerReportRequest& /*request*/, ResultCallback<pb::ServerReport> callback) {
     callback(GetReport());
@@ -109,8 +110,9 @@ class SimulatedServer final : public SimulatedNode {
   void RecordAcknowledgement(uint32_t disk_index, const pb::StoreRecordRequest& request);
   void RecordDataReply(uint32_t disk_index, ReplicaId replica_id, const Frame& reply);
   void CheckBackgroundLimit(const SimulatedDiskOperation& operation);
-  void CallDiskService(void (DiskService::*method)(const pb::ReplicaRequest&, StatusCallback),
-                       const pb::ReplicaRequest& request, StatusCallback callback);
+  template <typename Request>
+  void CallDiskService(void (DiskService::*method)(const Request&, StatusCallback), const Request& request,
+                       StatusCallback callback);
   // An older state of the disk may hold a filler that has been deleted since.
   void ExpectFillerReplica(uint32_t disk_index);
   void DeleteFillerReplicas();

@@ -170,8 +170,10 @@ void World::ReplaceDisk(SimulatedServer& server, uint32_t disk_index, SparseImag
 }
 
 void World::RecordDamagedDisk(SimulatedServer& server, uint32_t disk_index) {
-  for (const ReplicaId replica_id : server.ListCreatedReplicas(disk_index))
+  for (const ReplicaId replica_id : server.ListCreatedReplicas(disk_index)) {
     damage_times_[replica_id] = scheduler_.GetTime();
+    ever_damaged_ids_.insert(replica_id);
+  }
 }
 
 void World::RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time) {

@@ -1,0 +1,102 @@
+#include "tests/simulation/seeded/snapshot_workload.h"
+
+#include "base/coverage.h"
+
+namespace sidewinder {
+
+SnapshotWorkload::SnapshotWorkload(World& world, VolumeId volume_id)
+    : world_(world),
+      volume_id_(volume_id),
+      random_(world.scheduler().random()),
+      tracker_(world, volume_id),
+      max_interval_(random_.DrawElement<Duration>({300ms, 1s, 3s})),
+      max_snapshot_count_(random_.DrawElement({1, 3, 8})),
+      loop_(world.scheduler()) {
+  RunPeriodically();
+}
+
+void SnapshotWorkload::RunPeriodically() {
+  loop_.ScheduleIo(random_.DrawDuration(0s, max_interval_), [this] {
+    RunStep();
+    RunPeriodically();
+  });
+}
+
+void SnapshotWorkload::ScheduleImmediateStep() {
+  loop_.ScheduleIo(random_.DrawLogDuration(10us, 20ms), [this] { RunStep(); });
+}
+
+// Stands for the controller's space limits.
+bool SnapshotWorkload::HasRoom() {
+  return std::ranges::all_of(world_.servers(), [](const SimulatedServer& server) {
+    return std::ranges::all_of(server.GetReport().disks(), [](const pb::DiskReport& disk) {
+      return disk.snapshots().snapshot_bytes() <= disk.capacity_bytes() / 8;
+    });
+  });
+}
+
+void SnapshotWorkload::RunStep() {
+  tracker_.RepeatDeletions();
+  if (is_stopped_) return;
+  const std::vector<SnapshotId> snapshot_ids = tracker_.ListSnapshots();
+  if (snapshot_ids.size() < max_snapshot_count_ && (snapshot_ids.empty() || random_.DrawBool(0.7))) {
+    if (HasRoom()) tracker_.StartSnapshot();
+  } else if (random_.DrawBool()) {
+    const SnapshotId snapshot_id = snapshot_ids[random_.DrawIndex(snapshot_ids.size())];
+    tracker_.CheckCopies(snapshot_id);
+    tracker_.DeleteSnapshot(snapshot_id);
+  }
+}
+
+void SnapshotWorkload::InjectRevertFault() {
+  SimulatedAttachment* owner = world_.FindOwner(volume_id_);
+  if (remaining_fault_count_ == 0 || active_fault_count_ > 0 || owner == nullptr ||
+      !owner->product().GetStatus().has_snapshot_work() || random_.DrawBool())
+    return;
+  --remaining_fault_count_;
+  ++active_fault_count_;
+  CountRareBranch("world.revert_disturbed");
+  const auto& replicas = world_.GetVolumeRecord(volume_id_).layout().replicas();
+  SimulatedServer& server =
+      world_.FindServer(replicas[static_cast<int>(random_.DrawIndex(replicas.size()))].server());
+  SimulatedNode& node = random_.DrawBool() ? static_cast<SimulatedNode&>(server) : owner->host();
+  if (random_.DrawBool(0.3)) {
+    server.SetFault(random_.DrawElement<DiskFault>({FreezeFault{}, FailFault{.probability = 0.5}}));
+  } else {
+    random_.DrawBool() ? node.Crash() : node.LosePower();
+  }
+  loop_.ScheduleIo(random_.DrawLogDuration(1ms, 3s), [this, &server, &node] {
+    node.Start();
+    server.ClearFaults();
+    --active_fault_count_;
+  });
+}
+
+void SnapshotWorkload::CheckSnapshots() {
+  if (!world_.IsSettled(volume_id_)) return tracker_.CheckCopies();
+  const auto is_complete = [&] {
+    world_.RunFor(100ms);
+    return world_.IsSettled(volume_id_) && tracker_.AreCopiesComplete();
+  };
+  if (!world_.WaitUntil(is_complete, 180s)) {
+    SimulatedAttachment* owner = world_.FindOwner(volume_id_);
+    return world_.ReportViolation(
+        fmt::format("snapshots not healed: vol{}: {}", volume_id_,
+                    owner ? owner->product().GetStatus().snapshot_error() : "no owner"));
+  }
+  tracker_.CheckDurability();
+  tracker_.CheckCopies();
+  const std::vector<SnapshotId> snapshot_ids = tracker_.ListSnapshots();
+  if (snapshot_ids.empty() || world_.corruption().HasCorruptDisk() || random_.DrawBool()) return;
+  const SnapshotId snapshot_id = snapshot_ids[random_.DrawIndex(snapshot_ids.size())];
+  if (tracker_.ListHolders(snapshot_id).empty() ||
+      !world_.WaitUntil([&] { return world_.guest(volume_id_).GetOutstandingCount() == 0; }))
+    return;
+  CountRareBranch("world.revert_started");
+  remaining_fault_count_ = random_.DrawElement({0, 1, 3});
+  tracker_.RevertVolume(snapshot_id, [this] { InjectRevertFault(); });
+  world_.WaitUntil([this] { return active_fault_count_ == 0; });
+  tracker_.CheckCopies();
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,276 @@
+#include "controller/operations/volume_creation.h"
+#include "tests/simulation/world/snapshot_tracker.h"
+#include "tests/unit/mirror/scenario.h"
+
+namespace sidewinder {
+namespace {
+
+class SnapshotScenario : public Scenario {
+ protected:
+  explicit SnapshotScenario(const WorldConfig& config = {.server_count = 4}) : Scenario(config) {}
+
+  absl::StatusOr<pb::CreateSnapshotReply> FinishSnapshot(const SnapshotTracker::Request& request) {
+    world_.WaitUntil([&] { return request.reply.has_value(); });
+    return request.reply.value_or(absl::DeadlineExceededError("no reply"));
+  }
+
+  SnapshotId CreateSnapshot(int expected_copy_count = 2) {
+    const SnapshotTracker::Request& request = tracker_.StartSnapshot();
+    const auto reply = FinishSnapshot(request);
+    EXPECT_EQ(reply.status(), absl::OkStatus());
+    EXPECT_EQ(reply.value_or(pb::CreateSnapshotReply()).confirmed_replica_ids_size(), expected_copy_count);
+    return request.GetSnapshotId();
+  }
+
+  // Every replica has the right copy of every snapshot, and nothing else.
+  void ExpectCompleteCopies() {
+    EXPECT_TRUE(world_.WaitUntil([&] {
+      tracker_.RepeatDeletions();
+      return world_.IsSettled(kVolumeId) && tracker_.AreCopiesComplete() && !GetStatus().has_snapshot_work();
+    }));
+    for (const SnapshotId snapshot_id : tracker_.ListSnapshots())
+      EXPECT_EQ(tracker_.ListHolders(snapshot_id).size(), GetLayout().replicas_size());
+    tracker_.CheckCopies();
+  }
+
+  const pb::VolumeLayout& GetLayout(VolumeId volume_id = kVolumeId) {
+    return world_.GetVolumeRecord(volume_id).layout();
+  }
+
+  // Returns the new replica once it has replaced the first one.
+  pb::ReplicaLocation MoveFirstReplica(VolumeId volume_id = kVolumeId) {
+    world_.RunFor(2s);
+    const ReplicaId replica_id = GetLayout(volume_id).replicas(0).replica_id();
+    world_.controller().MoveReplica(volume_id, replica_id);
+    EXPECT_TRUE(world_.WaitUntil([&] {
+      return FindReplica(world_.GetVolumeRecord(volume_id), replica_id) == nullptr &&
+             world_.IsSettled(volume_id);
+    }));
+    return *GetLayout(volume_id).replicas().rbegin();
+  }
+
+  void WriteMebibytes(uint64_t first_index, uint64_t count) {
+    for (uint64_t index = first_index; index < first_index + count; ++index) Write({index * kMiB, kMiB});
+  }
+
+  static pb::DiskReport GetDiskReport(const SimulatedServer& server) { return server.GetReport().disks(0); }
+
+  // Attaches the clone to host1. Requires a checked copy on each replica.
+  void CreateClone(VolumeId clone_id, SnapshotId snapshot_id, uint64_t size_bytes) {
+    pb::VolumeLayout layout = GetLayout();
+    layout.set_volume_id(clone_id);
+    layout.set_name("clone");
+    layout.set_size_bytes(size_bytes);
+    pb::ReplicaLabel label;
+    label.set_size_bytes(size_bytes);
+    for (pb::ReplicaLocation& replica : *layout.mutable_replicas()) {
+      pb::ReplicaRequest request;
+      request.set_parent_replica_id(replica.replica_id());
+      request.set_parent_snapshot_id(snapshot_id);
+      replica.set_replica_id(world_.scheduler().random().DrawBits());
+      request.set_replica_id(replica.replica_id());
+      request.set_disk_id(replica.disk_id());
+      request.set_volume_id(clone_id);
+      request.set_label(label.SerializeAsString());
+      world_.FindServer(replica.server()).CreateReplica(request, [](const absl::Status& status) {
+        EXPECT_EQ(status, absl::OkStatus());
+      });
+    }
+    world_.RunFor(10ms);
+    world_.guest(clone_id).checker() = guest_.checker();
+    world_.guest(clone_id).checker().ReplaceContents(tracker_.GetContents(snapshot_id));
+    world_.controller().StartOperation("create a clone", [layout](const ControllerContext& context) {
+      return CommitVolume(context, layout, /*request_id=*/0, {.kind = "volume_created"}).status();
+    });
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.controller().etcd().volumes.contains(clone_id); }));
+    world_.AttachVolume(clone_id, host1_, AttachKind::kGuest);
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.IsSettled(clone_id); }));
+  }
+
+  SnapshotTracker tracker_{world_, kVolumeId};
+};
+
+TEST_F(SnapshotScenario, CutsUnderLoadDelayNoWriteNoticeably) {
+  std::optional<Workload> workload(
+      std::in_place, world_.scheduler(), guest_,
+      WorkloadConfig{.mean_interval = 1ms, .zeroes_fraction = 0.1, .unaligned_fraction = 0.3});
+  world_.RunFor(1s);
+  const Duration max_latency = guest_.statistics().max_latency;
+  for (int index = 0; index < 8; ++index) CreateSnapshot();
+  workload.reset();
+  EXPECT_LT(guest_.statistics().max_latency, max_latency + 5ms);
+  ExpectCompleteCopies();
+  ExpectEqualReplicas();
+}
+
+TEST_F(SnapshotScenario, FrozenServerDelaysOnlyItsOwnCopy) {
+  Write();
+  server1_.SetFault(FreezeFault{});
+  const MonotonicTime start_time = world_.scheduler().GetTime();
+  CreateSnapshot(1);
+  EXPECT_LT(world_.scheduler().GetTime() - start_time, 1100ms);
+  EXPECT_LT(Write(), 2s);
+  CreateSnapshot(1);
+  EXPECT_EQ(GetStatus().replicas(1).missing_snapshot_count(), 2);
+  Write();
+  server1_.ClearFaults();
+  ExpectCompleteCopies();
+}
+
+TEST_F(SnapshotScenario, HungSealEjectsLikeHungWrite) {
+  Write();
+  world_.RunFor(5s);
+  HangNextWrite(server1_);
+  const SnapshotTracker::Request& request = tracker_.StartSnapshot();
+  world_.RunFor(10ms);
+  EXPECT_LT(Write(), 2s);
+  EXPECT_EQ(ListEjections().size(), 1);
+  EXPECT_TRUE(FinishSnapshot(request).ok());
+}
+
+TEST_F(SnapshotScenario, CopyThatLacksRefusedWriteIsNotConfirmed) {
+  Write();
+  server1_.FillDisk(0);
+  world_.RunFor(30s);
+  StartWrite({100 * kMiB, kBlockSize});
+  world_.scheduler().RunFor(1ns);
+  CreateSnapshot(1);
+  server1_.ClearFaults();
+  ExpectCompleteCopies();
+}
+
+TEST_F(SnapshotScenario, RepeatedRequestReturnsTheSameSnapshot) {
+  pb::CreateSnapshotRequest request;
+  request.mutable_description()->set_request_id(99);
+  std::vector<SnapshotId> snapshot_ids;
+  const auto send_request = [&] {
+    world_.FindOwner(kVolumeId)->product().CreateSnapshot(request, [&](const auto& reply) {
+      snapshot_ids.push_back(reply.value().description().snapshot_id());
+    });
+  };
+  send_request();
+  send_request();
+  world_.RunFor(1s);
+  send_request();
+  world_.RunFor(1s);
+  ASSERT_EQ(snapshot_ids.size(), 3);
+  EXPECT_THAT(snapshot_ids, testing::Each(snapshot_ids[0]));
+  EXPECT_EQ(GetDiskReport(server0_).snapshots().snapshot_count(), 1);
+}
+
+TEST_F(SnapshotScenario, ReplacingBothReplicasKeepsSnapshotsAndSharesTheirSpace) {
+  WriteMebibytes(0, 16);
+  for (uint64_t index = 0; index < 3; ++index) {
+    CreateSnapshot();
+    WriteMebibytes(index, 1);
+    FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {(8 + index) * kMiB + kSectorSize, kMiB}));
+  }
+  const uint64_t allocated_bytes = GetDiskReport(server0_).allocated_bytes();
+  for (int index = 0; index < 2; ++index) {
+    const pb::ReplicaLocation replica = MoveFirstReplica();
+    ExpectCompleteCopies();
+    EXPECT_LT(GetDiskReport(world_.FindServer(replica.server())).allocated_bytes(), allocated_bytes * 5 / 4);
+  }
+  for (const SnapshotId snapshot_id : tracker_.ListSnapshots()) tracker_.DeleteSnapshot(snapshot_id);
+  ExpectCompleteCopies();
+  EXPECT_TRUE(world_.WaitUntil([&] {
+    return std::ranges::none_of(world_.servers(),
+                                [](const auto& server) { return GetDiskReport(server).has_snapshots(); });
+  }));
+  ExpectEqualReplicas();
+}
+
+TEST_F(SnapshotScenario, BackfillResumesAfterHostCrash) {
+  EjectServer1();
+  WriteMebibytes(0, 100);
+  CreateSnapshot(1);
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, 100 * kMiB}));
+  server1_.ClearFaults();
+  const auto get_fill_offset = [&] {
+    const pb::StoredReplica replica = server1_.ListReplicas().replicas(0);
+    const auto copy =
+        std::ranges::find(replica.snapshots(), pb::SnapshotCopy::FILLING, &pb::SnapshotCopy::state);
+    return copy == replica.snapshots().end() ? 0 : copy->fill_offset();
+  };
+  ASSERT_TRUE(world_.WaitUntil([&] { return get_fill_offset() > 0; }));
+  const uint64_t remaining_bytes = 100 * kMiB - get_fill_offset();
+  RestartHost();
+  const uint64_t read_bytes = GetDiskReport(server0_).resync_bytes_total();
+  ExpectCompleteCopies();
+  EXPECT_LT(GetDiskReport(server0_).resync_bytes_total() - read_bytes, remaining_bytes + 4 * kMiB);
+}
+
+TEST_F(SnapshotScenario, RevertSurvivesHostPowerLossAndKeepsLaterSnapshots) {
+  WriteMebibytes(0, 16);
+  const SnapshotId snapshot_id = CreateSnapshot();
+  WriteMebibytes(4, 16);
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, kMiB + kSectorSize}));
+  CreateSnapshot();
+  ExpectCompleteCopies();
+  bool has_lost_power = false;
+  tracker_.RevertVolume(snapshot_id, [&] {
+    SimulatedAttachment* owner = world_.FindOwner(kVolumeId);
+    if (owner == nullptr || owner->product().GetStatus().revert_offset() < 6 * kMiB ||
+        std::exchange(has_lost_power, true))
+      return;
+    SimulatedHost& host = owner->host();
+    host.LosePower();
+    host.Start();
+  });
+  EXPECT_TRUE(has_lost_power);
+  ExpectCompleteCopies();
+  ExpectEqualReplicas();
+}
+
+TEST_F(SnapshotScenario, VolumeWithGuestIsNotReverted) {
+  pb::RevertAttachmentRequest request;
+  request.set_snapshot_id(CreateSnapshot());
+  Write();
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    volume.mutable_layout()->set_revert_snapshot_id(request.snapshot_id());
+    RaiseLayoutRevision(volume, unix_milliseconds);
+  });
+  world_.RunFor(1s);
+  absl::Status status;
+  world_.FindOwner(kVolumeId)->product().RevertToSnapshot(
+      request, [&](const auto& reply) { status = reply.status(); });
+  EXPECT_TRUE(absl::IsFailedPrecondition(status));
+  Read();
+}
+
+TEST_F(SnapshotScenario, RebuiltReplicasOfCloneAreIndependentAndComplete) {
+  constexpr VolumeId kCloneId = 2;
+  WriteMebibytes(0, 4);
+  const SnapshotId snapshot_id = CreateSnapshot();
+  WriteMebibytes(2, 4);
+  ExpectCompleteCopies();
+  CreateClone(kCloneId, snapshot_id, 512 * kMiB);
+  FinishRequest(world_.guest(kCloneId).SubmitRequest(*world_.FindOwner(kCloneId), GuestRequest::Kind::kWrite,
+                                                     {kMiB + kSectorSize, kBlockSize}));
+  ReadBackVolume(world_, kCloneId);
+  for (int index = 0; index < 2; ++index) MoveFirstReplica(kCloneId);
+  ExpectCompleteCopies();
+  CheckStoredReplicas(world_, {kVolumeId, kCloneId});
+}
+
+class ThreeReplicaSnapshotScenario : public SnapshotScenario {
+ protected:
+  ThreeReplicaSnapshotScenario() : SnapshotScenario({.server_count = 4, .three_replica_volume_count = 1}) {}
+};
+
+TEST_F(ThreeReplicaSnapshotScenario, EachReplicaGetsTheSnapshotsThatItMissed) {
+  const Workload workload(world_.scheduler(), guest_);
+  world_.RunFor(1s);
+  CreateSnapshot(3);
+  EjectServer1();
+  CreateSnapshot(2);
+  server0_.Crash();
+  Write();
+  CreateSnapshot(1);
+  server0_.Start();
+  server1_.ClearFaults();
+  ExpectCompleteCopies();
+}
+
+}  // namespace
+}  // namespace sidewinder
