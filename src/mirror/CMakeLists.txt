@@ -1,1 +1,1 @@
-sidewinder_add_library(mirror DEPENDS sidewinder_protocol sidewinder_store TEST_DEPENDS sidewinder_world TEST_SHARDS 12)
+sidewinder_add_library(mirror DEPENDS proto_host sidewinder_protocol sidewinder_store TEST_DEPENDS sidewinder_world TEST_SHARDS 12)

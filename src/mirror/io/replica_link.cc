@@ -217,7 +217,10 @@ void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCall
     return callback(request, std::move(reply));
   }
   if (request.type == FrameType::kWatchReadLatency) return HandleReadLatencyReply(reply);
-  if (request.type != FrameType::kStoreRecord) last_stream_activity_time_ = context_.clock.GetTime();
+  // Snapshot lists recur without the disk, and would postpone the timeout of a frozen replica for ever.
+  if (request.type != FrameType::kStoreRecord && request.type != FrameType::kSetSnapshot &&
+      request.type != FrameType::kGetChanges)
+    last_stream_activity_time_ = context_.clock.GetTime();
   if (request.type == FrameType::kOpen) return HandleOpenReply(reply);
 
   if (replica_.open_state.reply().is_read_only()) RefuseUnflushedData(replica_, request, reply);

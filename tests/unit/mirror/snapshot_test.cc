@@ -128,6 +128,14 @@ TEST_F(SnapshotScenario, HungSealEjectsLikeHungWrite) {
   EXPECT_TRUE(FinishSnapshot(request).ok());
 }
 
+TEST_F(SnapshotScenario, IdleVolumeLeavesFrozenDisk) {
+  Write();
+  CreateSnapshot();
+  server0_.SetFault(FreezeFault{});
+  MoveFirstReplica();
+  ExpectCompleteCopies();
+}
+
 TEST_F(SnapshotScenario, CopyThatLacksRefusedWriteIsNotConfirmed) {
   Write();
   server1_.FillDisk(0);
