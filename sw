@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")"
 
 readonly PYTHON=/usr/bin/python3 # The interpreter that sees Debian's packages.
-readonly TEST_STAGES=(lint unit integration isolated tidy asan tsan fuzz)
+readonly TEST_STAGES=(lint unit integration isolated openstack tidy asan tsan fuzz)
 readonly RELEASED_COMMITS=(4ed11a3 da9f91e bb4060c)
 readonly REPORT_DIRECTORY=$PWD/build/test-reports
 CORE_COUNT=$(nproc)
@@ -213,11 +213,11 @@ run_stages_on_cores() (
 
 # The integration tests mostly wait, so the CPU-bound stages run beside them, on cores of their own.
 run_all_stages_concurrently() {
-  local -r log_file=$REPORT_DIRECTORY/analysis.log
-  run_stages_on_cores "$((CORE_COUNT / 2)):" tidy asan tsan fuzz &>"$log_file" &
+  run_stages_on_cores "$((CORE_COUNT / 2)):" tidy asan tsan fuzz &>"$REPORT_DIRECTORY/analysis.log" &
+  run_stages_on_cores "$((CORE_COUNT / 2)):" openstack &>"$REPORT_DIRECTORY/openstack.log" &
   run_stages_on_cores ":$((CORE_COUNT / 2))" lint unit integration
   wait
-  cat "$log_file"
+  cat "$REPORT_DIRECTORY"/{analysis,openstack}.log
   run_stages isolated
 }
 

@@ -76,6 +76,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Host daemon](host-daemon.md)
 - [Live migration](live-migration.md)
 - [Which QEMU may open which volume](guest-confinement.md)
+- [Drivers for OpenStack](openstack.md)
 - [Revoking replaced clients instead of waiting for them](client-fencing.md)
 
 ## Control plane
