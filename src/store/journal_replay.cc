@@ -70,6 +70,7 @@ absl::btree_set<ExtentIndex> ListUnprotectedExtents(const std::vector<JournalEnt
 // The pin releases an extent that gets no valid unit.
 absl::Status ClaimAndApplyEntry(StoreState& state, const JournalEntry& entry, bool is_unprotected) {
   const JournalRecord& record = entry.record;
+  SW_RETURN_IF_ERROR(ValidateNewHead(state, record));
   if (record.ChangesData()) AddMissingHead(state, record);
   if (!record.NamesExtent() || state.layers.FindLayer(record.layer_number) == nullptr) {
     ApplyEntry(state, entry);
@@ -171,6 +172,7 @@ absl::StatusOr<WriteMark> JournalReplay::ApplyRecords(StoreState& state) const {
     replica.intent.SetMinUnitSize(
         state.extents.GetUnprotectedSize(replica.head->number) > 0 ? kSectorSize : kIntentUnitSize);
   }
+  SW_RETURN_IF_ERROR(ValidateLayers(state));
   return durable_records.GetMark(state.mounts.back().mount_id);
 }
 

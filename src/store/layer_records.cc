@@ -112,6 +112,19 @@ void ApplyLayerEntry(StoreState& state, const JournalEntry& entry) {
     state.layers.SetState(*snapshot, LayerState::kSealed, record.replica_number, DecodeLabel(message));
 }
 
+absl::Status ValidateNewHead(StoreState& state, const JournalRecord& record) {
+  const StoredReplica* replica = FindStoredReplica(state, record.replica_number);
+  LayerNumber number = 0;
+  if (replica == nullptr && record.type == RecordType::kCreateReplica) number = record.replica_number;
+  if (replica != nullptr && (record.type == RecordType::kSeal || record.ChangesData()) &&
+      record.layer_number > replica->head->number)
+    number = record.layer_number;
+  const Layer* layer = state.layers.FindLayer(number);
+  if (layer == nullptr || layer->state == LayerState::kDeleted) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("the journal record with sequence={} reuses layer_number={}", record.sequence, number));
+}
+
 void AddMissingHead(StoreState& state, const JournalRecord& record) {
   Layer* previous_head = ReplaceHead(state, record);
   if (previous_head == nullptr) return;
@@ -164,6 +177,16 @@ absl::Status LoadLayers(StoreState& state) {
     if (replica.head != nullptr) continue;
     if (state.layers.FindLayer(replica_number) != nullptr) return make_error(replica_number);
     AddFirstHead(state, replica_number, /*parent_number=*/0);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateLayers(const StoreState& state) {
+  for (const auto& [number, layer] : state.layers.layers()) {
+    const Layer* parent = layer.parent;
+    if (parent == nullptr || (parent->number < number && parent->state != LayerState::kHead)) continue;
+    return absl::DataLossError(fmt::format("the journal gives layer_number={} the invalid parent_number={}",
+                                           number, parent->number));
   }
   return absl::OkStatus();
 }

@@ -13,6 +13,8 @@ void DeleteReplicaLayers(StoreState& state, const StoredReplica& replica);
 // Takes an entry of type kSeal, kSetLayer or kRemoveLayer.
 void ApplyLayerEntry(StoreState& state, const JournalEntry& entry);
 
+// For a replay, before each record. Fails if it would make a head of a layer that is in use.
+absl::Status ValidateNewHead(StoreState& state, const JournalRecord& record);
 // For a replay, before ApplyEntry. Creates the head that `record` changes, if the record of type kSeal is
 // missing. Neither was acknowledged then, so the sealed layer is deleted.
 void AddMissingHead(StoreState& state, const JournalRecord& record);
@@ -26,6 +28,8 @@ void FinishLayerReplay(StoreState& state, bool has_lost_records);
 uint64_t EncodeLayers(const StoreState& state, pb::Checkpoint& checkpoint);
 // Restores the layers of `state.last_checkpoint`. Requires its replicas.
 absl::Status LoadLayers(StoreState& state);
+// Fails if the records of a replay have left layers that LoadLayers would reject.
+absl::Status ValidateLayers(const StoreState& state);
 // The numbers under which the layers may own extents.
 std::vector<LayerNumber> ListExtentOwners(const StoreState& state);
 // The part of StoreLayout::max_replica_count that these take. `layer_count` includes the heads.

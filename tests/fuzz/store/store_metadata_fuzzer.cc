@@ -26,6 +26,21 @@ struct CrashedStore {
   std::vector<Structure> structures;
 };
 
+// Adds a snapshot with a clone, a deleted one and a filling one.
+void AddLayers(StoreHarness& harness, ReplicaId replica_id) {
+  SnapshotStore& snapshots = harness.store->GetSnapshotStore();
+  const auto run = [&](auto start) { SW_CHECK(harness.AwaitResult(start).ok()); };
+  for (const SnapshotId snapshot_id : {1, 2}) {
+    const SnapshotKey key{replica_id, snapshot_id};
+    run([&](auto done) { snapshots.SealHead(replica_id, {snapshot_id, kGiB, "label"}, done); });
+    run([&](auto done) { snapshots.ConfirmSnapshot(key, done); });
+    if (snapshot_id == 1) run([&](auto done) { snapshots.CreateClone(100 + replica_id, "", key, done); });
+    SW_CHECK(harness.WriteZeroes(replica_id, {0, snapshot_id == 1 ? kSectorSize : kMiB}).ok());
+  }
+  run([&](auto done) { snapshots.CreateFillingSnapshot(replica_id, {3}, 1, done); });
+  run([&](auto done) { snapshots.DeleteSnapshot({replica_id, 2}, done); });
+}
+
 // Leaves a checkpoint, and every type of record in the journal.
 void FillStore(StoreHarness& harness) {
   SW_CHECK(harness.Format().ok() && harness.Mount().ok());
@@ -33,6 +48,7 @@ void FillStore(StoreHarness& harness) {
     if (replica_id == 3) harness.scheduler.RunFor(20s);
     SW_CHECK(harness.CreateReplica(replica_id, "created").ok());
     SW_CHECK(harness.Write(replica_id, kSectorSize, CreateFilledBuffer(2 * kBlockSize, 1)).ok());
+    if (replica_id != 1) AddLayers(harness, replica_id);
   }
   SW_CHECK(harness.SetMetadata(1, "changed").ok() && harness.DeleteReplica(2).ok());
   SW_CHECK(harness.WriteZeroes(1, {0, kBlockSize + kSectorSize}).ok());
@@ -99,6 +115,7 @@ void CheckMount(StoreHarness& harness) {
     if (harness.Write(replica_id, 0, CreateFilledBuffer(kSectorSize, replica_id)).ok())
       written_ids.push_back(replica_id);
   }
+  harness.scheduler.RunFor(1s);  // Merges run.
   SW_CHECK(harness.LosePowerAndMount().ok());
   for (const ReplicaId replica_id : written_ids)
     SW_CHECK(harness.IsFilledWith(replica_id, {0, kSectorSize}, replica_id));

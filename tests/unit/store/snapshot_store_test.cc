@@ -363,6 +363,35 @@ TEST_F(SnapshotStoreTest, PartialWriteAboveAnUnreadableBlockKeepsTheInheritedSec
   EXPECT_TRUE(HasValue(kHead, {kSectorSize, kMiB}, 1));
 }
 
+// The further blocks are written while their other sectors still have the marker.
+TEST_F(SnapshotStoreTest, PartialWritesBeyondTheRetentionLimitKeepTheInheritedSectors) {
+  const ByteRange range{0, 2 * layout.GetMaxRetainedBlockCount() * kUnitSize};
+  ASSERT_EQ(CreateSnapshot(kFirst), absl::OkStatus());
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  disk->options().should_fail = [&](const SimulatedDiskOperation& operation) {
+    return operation.kind == SimulatedDiskOperation::Kind::kRead &&
+           operation.range.Overlaps({layout.GetExtentOffset(0), range.length});
+  };
+  ForEachPart(range, kUnitSize, [&](ByteRange unit) { Fill({unit.offset, kSectorSize}, 2); });
+  scheduler.RunFor(20s);
+  const auto has_expected_contents = [&] {
+    bool is_expected = true;
+    ForEachPart(range, kUnitSize, [&](ByteRange unit) {
+      is_expected &= HasValue(kHead, {unit.offset, kSectorSize}, 2) &&
+                     HasValue(kHead, {unit.offset + kSectorSize, kUnitSize - kSectorSize}, 1);
+    });
+    return is_expected;
+  };
+  disk->options().should_fail = nullptr;
+  EXPECT_TRUE(has_expected_contents());
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_TRUE(has_expected_contents());
+  ASSERT_EQ(DeleteSnapshot(kFirst), absl::OkStatus());
+  ASSERT_TRUE(WaitForMerges());
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_TRUE(has_expected_contents());
+}
+
 TEST_F(SnapshotStoreTest, DiskAtItsLimitsRefusesLayersAndStillMounts) {
   const std::string label(SnapshotStore::kMaxLabelMetadataSize, 'x');
   for (SnapshotId snapshot_id = 1; snapshot_id <= SnapshotStore::kMaxAncestorCount; ++snapshot_id)
