@@ -24,8 +24,8 @@ constexpr uint64_t kWriteSize = 32;
 constexpr uint64_t kRetainedBlockSize = kBlockSize + 160;
 constexpr uint64_t kMaxLogGeneration = uint64_t{1} << 48;  // Block numbers must not overflow.
 // The flushes and commits of a checkpoint, and their share of its progress.
-constexpr int kMaxStepCount = 5;
-constexpr double kStepShare = 0.2;
+constexpr int kMaxStepCount = 7;
+constexpr double kStepShare = 0.4;
 
 using EncodedRuns = google::protobuf::RepeatedField<uint32_t>;
 
@@ -267,8 +267,14 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
            2 * table_pages.size() - std::min(table_write_count, 2 * table_pages.size());
   }
 
+  double GetUnwrittenFraction() const {
+    return std::min(1.0, CountUnwrittenBlocks() / (initial_block_count + 1.0));
+  }
+
+  void FinishStep() { finished_step_count = std::min(finished_step_count + 1, kMaxStepCount - 1); }
+
   double GetProgress() const {
-    const double unwritten_fraction = std::min(1.0, CountUnwrittenBlocks() / (initial_block_count + 1.0));
+    const double unwritten_fraction = GetUnwrittenFraction();
     return (1 - kStepShare) * (1 - unwritten_fraction) + kStepShare * finished_step_count / kMaxStepCount;
   }
 
@@ -299,11 +305,13 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   }
 
   void WriteChecksums() {
+    FinishStep();
     state.cache.RecordCheckpointStep();
     state.checksums.WriteLog([self = shared_from_this()] { self->FlushData(); });
   }
 
   void FlushData() {
+    FinishStep();
     state.cache.RecordCheckpointStep();
     state.cache.FlushDisk([self = shared_from_this()](FlushResult result) {
       result == FlushResult::kDurable ? self->CommitChecksums() : self->WriteChecksums();
@@ -315,21 +323,24 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   // The previous checkpoint must list the split blocks before they are written. It must also refer to the
   // log before the table changes, since replay trusts that a valid unit has its checksums.
   void CommitChecksums() {
-    finished_step_count = std::max(finished_step_count, 1);
+    FinishStep();
     EncodeSplitBlocks(state.layout, split_list.blocks, &ListedBlock::checksums, checkpoint);
     const bool is_drained = split_list.blocks.empty() && !NeedsAnotherRound();
     if (is_drained && table_pages.empty()) return CommitBothSlots();
     EncodeSplitBlocks(state.layout, split_list.blocks, &ListedBlock::initial_checksums,
                       state.last_checkpoint);
     CommitCheckpoint(state, [self = shared_from_this(), is_drained] {
-      self->finished_step_count = 2;
+      self->FinishStep();
       is_drained ? self->WriteTablePages() : self->WriteSplitBlocks();
     });
   }
 
+  // The list adds newer blocks to the drain, which must not take back any progress.
   void WriteSplitBlocks() {
+    const double unwritten_fraction = GetUnwrittenFraction();
     for (auto block = split_list.blocks.rbegin(); block != split_list.blocks.rend(); ++block)
       state.cache.ReleaseBlock(block->offset);
+    if (unwritten_fraction > 0) initial_block_count = CountUnwrittenBlocks() / unwritten_fraction;
     FlushSplitBlocks();
   }
 
@@ -366,12 +377,12 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
 
   // If one slot is damaged later, the other must not lead to journal segments that have been reused.
   void CommitBothSlots() {
-    finished_step_count = 3;
+    FinishStep();
     checkpoint.set_checkpoint_number(state.last_checkpoint.checkpoint_number());
     state.last_checkpoint = std::move(checkpoint);
     state.has_retained_sectors = !state.last_checkpoint.retained_sectors().empty();
     CommitCheckpoint(state, [self = shared_from_this()] {
-      self->finished_step_count = 4;
+      self->FinishStep();
       CommitCheckpoint(self->state, [self] {
         self->state.checksums.FinishCheckpoint(self->state.last_checkpoint.converted_page_count());
         self->on_durable();

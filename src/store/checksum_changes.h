@@ -35,6 +35,15 @@ struct SectorOverride {
 class ChecksumChanges {
  public:
   using Overrides = absl::btree_map<uint64_t, SectorOverride>;  // By block.
+  // Clang 14 cannot compile std::ranges::subrange.
+  struct OverrideRange {
+    Overrides::iterator begin() const { return first; }
+    Overrides::iterator end() const { return last; }
+    bool empty() const { return first == last; }
+
+    Overrides::iterator first;
+    Overrides::iterator last;
+  };
 
   ChecksumChanges(const ChecksumContext& context, ChecksumLog& log) : context_(context), log_(log) {}
 
@@ -54,8 +63,8 @@ class ChecksumChanges {
   SectorOverride& GetOrCreateOverride(uint64_t block) { return overrides_[block]; }
   SectorOverride* FindOverride(uint64_t block);
   const SectorOverride* FindOverride(uint64_t block) const;
-  auto SelectOverrides(uint64_t first_block, uint64_t end_block) {
-    return std::ranges::subrange(overrides_.lower_bound(first_block), overrides_.lower_bound(end_block));
+  OverrideRange SelectOverrides(uint64_t first_block, uint64_t end_block) {
+    return {overrides_.lower_bound(first_block), overrides_.lower_bound(end_block)};
   }
   void EraseOverride(uint64_t block) { overrides_.erase(block); }
   void LogOverride(uint64_t block);

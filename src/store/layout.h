@@ -58,8 +58,11 @@ struct StoreLayout {
   }
   // See WriteBackCache. They take about a quarter of a checkpoint slot.
   uint64_t GetMaxRetainedBlockCount() const { return max_replica_count / 4; }
-  // The most split blocks that one checkpoint lists; see SplitBlocks.
-  uint64_t GetMaxListedBlockCount() const { return uint64_t{8} * max_replica_count; }
+  // The most split blocks that one checkpoint lists; see SplitBlocks. A list that cannot take the whole cache
+  // makes checkpoints repeat their rounds. But a mount logs it, which a small disk has less room for.
+  uint64_t GetMaxListedBlockCount() const {
+    return uint64_t{max_replica_count < 256 ? 8U : 16U} * max_replica_count;
+  }
   uint64_t GetTablePageCount() const {
     return AlignUp(extent_count, kTableEntriesPerPage) / kTableEntriesPerPage;
   }

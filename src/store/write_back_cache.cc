@@ -172,7 +172,7 @@ void WriteBackCache::UnlockRange(ByteRange range) {
 void WriteBackCache::RecordCheckpointStep() {
   const size_t excess_count =
       counts_.unwritten - std::min(counts_.unwritten, capacity_block_count_ + extra_block_count_);
-  LendCapacity(capacity_block_count_ / kStepDivisor + excess_count);
+  LendCapacity(capacity_block_count_ / kStepDivisor + excess_count / 2);
 }
 
 void WriteBackCache::LendCapacity(size_t block_count) {
@@ -244,7 +244,7 @@ void WriteBackCache::WriteBlocks(Group& group, ByteRange range) {
   const uint64_t group_offset = GetGroupOffset(range.offset);
   const uint64_t mask = GetBlockMask(range);
   group.dirty_mask &= ~mask;
-  extra_block_count_ -= std::min<size_t>(extra_block_count_, (std::popcount(mask) + 1) / 2);
+  extra_block_count_ -= std::min<size_t>(extra_block_count_, (std::popcount(mask) + 3) / 4);
   ForEachBitRun(group.split_mask & mask, kBlockSize, [&](ByteRange run) {
     completer_->HandleSplitWrite({group_offset + run.offset, run.length});
   });

@@ -5,11 +5,10 @@ import time
 
 import nbd
 
-from case_helpers import KIB, MIB, check_promise, known_bug
+from case_helpers import KIB, MIB, check_promise
 from harness import connect_nbd
 
 
-@known_bug("misaligned writes fill the journal of a small disk with a latency of 300 ms")
 def test_misaligned_writes_on_a_small_slow_disk_meet_the_wait_limit(start_cluster):
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="1G")
     cluster.create_volume("vol0", "129M")
