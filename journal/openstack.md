@@ -82,6 +82,7 @@ The stage asserts no bound on waits, because it shares its cores with compilers.
 Each took about 8 CPU minutes. Tempest passed 155 tests, and skipped 16 that need backups, encryption, a second backend or the adoption of existing volumes.
 
 Run once, outside the stage, with verified writes and no error: the migration of a paused guest, a controller killed during each of two migrations, a migration to a host whose daemon is down, an aborted migration,
-a retype of an attached volume, and a hard reboot.
+a retype of an attached volume, and a hard reboot. `cinder-volume` was also killed during an image copy, and the deletion removed the attachment that it left.
+60 simultaneous detaches from a paused host were all fenced within 23 s.
 
 Not run: AppArmor, KVM, huge pages, a real Neutron, and a cold migration, which needs SSH between the hosts.
