@@ -36,6 +36,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 ## Server
 
 - [Store layout: journal or in place](store-layout.md)
+- [Group commit, markers, marks and journal space](group-commit.md)
 - [Checksums of data and bad blocks](checksums.md)
 - [Writing overwrites once](write-once.md)
 - [Admitting writes while a checkpoint is slow](store-admission.md)

@@ -44,6 +44,33 @@ bandwidth limit, which use whole extents, none now misses the goodput target. Th
   file on ext4.
 - **Small overwrites** stay in the journal, which [matches the raw disk](store-layout.md) for 4 KiB writes.
 
+## Requests that arrive in frames
+
+A guest's 1 MiB arrives as four frames. On a 4.6 TB disk the first covered no whole extent and continued no stream, so a random overwrite went through the journal. A sequential one took a record and a write per frame.
+
+- **A frame at an extent's start begins a relocation,** unless the replica's last such frame was not continued to the extent's end. A flag in the frame would be exact, but changes the protocol.
+- **Adjacent direct writes of one [commit](group-commit.md) share a disk write** of up to 1 MiB. That needs the delayed commit, so it is [only a patch](../experiments/group_commit/README.md).
+- **Replaced extents start a checkpoint at 128 MiB** instead of 32.
+
+`bench/full_volumes.py` at depth 8 on ext4, on four cores of a busy machine, before disk format 5. Medians (ranges) of three alternating runs; operations and bytes cover both replicas.
+
+| 1 MiB overwrites | Before (7baa88f) | All three changes |
+| --- | --- | --- |
+| Random: share of the raw disk | 0.37 (0.33-0.49) | 0.64 (0.63-0.85) |
+| The same: bytes per byte; durable data and journal writes | 4.08; 8, and 8 write-backs | 2.13; 6.5-6.8 |
+| The same at depth 1: median, ms | 2.7 (2.1-2.7) | 2.0 (1.4-2.4) |
+| Sequential: share of the raw disk | 0.68 (0.67-0.75) | 0.74 (0.71-0.88) |
+| The same: device operations | 19.2 | 11.3 |
+| Random 256 KiB, which is still written twice: IOPS | 1,176 (1,088-1,203) | 1,147 (1,134-1,170) |
+
+In a second series, other jobs took much of the CPU time, and the ranges overlap. Random overwrites had 0.60 (0.38-0.80) of the raw disk, 0.36 (0.23-0.63) without combined writes, 0.39 (0.32-1.11) without the commit's wait,
+and 0.31 (0.30-0.59) at 2.0.1. Sequential ones had 0.34, 0.47, 0.36 and 0.41. Without a queue at the device, frames are rarely combined.
+
+With all three changes, an import of 768 MiB with nbdcopy had 0.56-1.05 of the raw disk in six runs, with a median of 0.83. The earlier builds had 0.69-0.87, and 0.72. A move is not improved: its window of 1 MiB is the protocol's background credit.
+
+Two first attempts failed. Combining on every disk made a write of 1 MiB take a third of a second on a slow one, and four simulated cases with slow servers missed their limits. So a combined write now takes at most 12 ms at the recent rate.
+Combining a move's writes put its whole window into one operation: 203, 336 and 453 MiB/s against 344, 452 and 447. Background writes now stay at 256 KiB.
+
 ## Mistakes
 
 - Replay took any poison for an unreadable sector, and so accepted a torn direct write into an extent that held old poison. That

@@ -27,6 +27,8 @@ class Disk {
   virtual uint32_t GetSectorSize() const = 0;  // 512 or 4096.
   // True if operations fail because the device has disappeared. If it returns, it must be opened again.
   virtual bool IsRemoved() const { return false; }
+  // True for a file on a device, where the first write to a block also has to allocate it.
+  virtual bool IsInFileSystem() const { return false; }
   // While a write waits in a file system, returns when that last completed a write to any disk. Otherwise
   // zero.
   virtual MonotonicTime GetFileSystemProgressTime() const { return {}; }

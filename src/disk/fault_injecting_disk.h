@@ -42,6 +42,7 @@ class FaultInjectingDisk final : public Disk {
 
   uint64_t GetSize() const override { return disk_->GetSize(); }
   uint32_t GetSectorSize() const override { return disk_->GetSectorSize(); }
+  bool IsInFileSystem() const override { return disk_->IsInFileSystem(); }
   bool IsRemoved() const override { return !defects_->IsHandleValid(device_handle_) || disk_->IsRemoved(); }
   MonotonicTime GetFileSystemProgressTime() const override { return disk_->GetFileSystemProgressTime(); }
   void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override;

@@ -241,6 +241,7 @@ class FileDisk final : public Disk {
 
   uint64_t GetSize() const override { return queue_->file().size; }
   uint32_t GetSectorSize() const override { return queue_->file().sector_size; }
+  bool IsInFileSystem() const override { return queue_->file().file_system_progress != nullptr; }
   bool IsRemoved() const override { return queue_->IsRemoved(); }
   MonotonicTime GetFileSystemProgressTime() const override { return queue_->GetFileSystemProgressTime(); }
 

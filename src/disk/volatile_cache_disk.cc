@@ -73,6 +73,7 @@ class VolatileCacheDisk final : public Disk {
 
   uint64_t GetSize() const override { return disk_->GetSize(); }
   uint32_t GetSectorSize() const override { return disk_->GetSectorSize(); }
+  bool IsInFileSystem() const override { return disk_->IsInFileSystem(); }
   bool IsRemoved() const override { return disk_->IsRemoved(); }
   MonotonicTime GetFileSystemProgressTime() const override { return disk_->GetFileSystemProgressTime(); }
 

@@ -48,6 +48,7 @@ class BadBlockDisk final : public Disk {
 
   uint64_t GetSize() const override { return device_.GetSize(); }
   uint32_t GetSectorSize() const override { return kBlockSize; }
+  bool IsInFileSystem() const override { return device_.IsInFileSystem(); }
   void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override;
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
              StatusCallback callback) override;

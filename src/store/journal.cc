@@ -12,6 +12,7 @@ constexpr uint64_t kMaxBatchSize = 2 * kBlockSize + kMinExtentSize;
 constexpr uint64_t kReservedSegmentCount = 2;
 constexpr size_t kInitialEntryCapacity = 16;
 constexpr Duration kIdleConfirmationDelay = 50ms;
+constexpr uint64_t kPreallocationStepSize = 256 * kKiB;
 
 }  // namespace
 
@@ -101,12 +102,13 @@ void Journal::WriteSealedBatches() {
       OpenSegment();
     }
     WriteBatch(sealed_batches_.front());
+    if (disk_.IsInFileSystem()) PreallocateNextSegment();
   }
   on_space_available_();
 }
 
 bool Journal::IsFree(const Segment& segment) const {
-  return segment.epoch < oldest_live_epoch_ && segment.pending_batch_count == 0;
+  return (!segment.epoch || *segment.epoch < oldest_live_epoch_) && segment.pending_write_count == 0;
 }
 
 void Journal::OpenSegment() {
@@ -126,7 +128,7 @@ void Journal::WriteBatch(const std::shared_ptr<Batch>& batch) {
   unwritten_size_ -= batch->size.GetTotalSize();
   batch->segment = current_segment_;
   Segment& segment = segments_[current_segment_];
-  ++segment.pending_batch_count;
+  ++segment.pending_write_count;
   batch->pending_write_count = segment.has_marker ? 1 : 2;
   disk_.Write(offset, EncodeBatch(batch->entries, epoch_, sequences_.GetCompletedSequence(), seed_ + offset),
               Durability::kDurable, batch->traffic_class,
@@ -140,15 +142,44 @@ void Journal::WriteBatch(const std::shared_ptr<Batch>& batch) {
               });
 }
 
+// A durable write into a hole of a file also writes the file system's metadata, which halves its rate. So
+// while the middle half of the current segment fills, the next one gets zeroes, if it is new in this mount.
+void Journal::PreallocateNextSegment() {
+  const uint64_t used_size = layout_.segment_size - remaining_size_;
+  if (used_size < layout_.segment_size / 4) return;
+  if (segments_.back().epoch) {
+    const bool is_new_segment_next = free_segment_count_ == layout_.segment_count - segments_.size();
+    if (!is_new_segment_next || free_segment_count_ <= layout_.segment_count / 2) return;
+    segments_.emplace_back();
+    preallocated_size_ = 0;
+  }
+  const uint32_t segment_index = segments_.size() - 1;
+  const uint64_t target_size = std::min(layout_.segment_size, 2 * used_size - layout_.segment_size / 2);
+  for (; preallocated_size_ < target_size; preallocated_size_ += kPreallocationStepSize) {
+    if (segments_[segment_index].pending_write_count++ == 0) --free_segment_count_;
+    // An error only leaves the hole, so it is not retried.
+    auto write_zeroes = [offset = layout_.GetSegmentOffset(segment_index) + preallocated_size_](
+                            Disk& disk, StatusCallback done) {
+      disk.Write(offset, {Buffer::AllocateZeroed(kPreallocationStepSize)}, Durability::kDurable,
+                 TrafficClass::kMetadata,
+                 [done = std::move(done)](const absl::Status&) mutable { done(absl::OkStatus()); });
+    };
+    disk_.Run(write_zeroes, RunOnSuccess([this, segment_index] { FinishSegmentWrite(segment_index); }));
+  }
+}
+
 void Journal::HandleAttempt(Batch& batch, const absl::Status& status) {
   if (status.ok() && --batch.pending_write_count > 0) return;
   for (AttemptCallback& callback : batch.callbacks) callback(status);
-  if (!status.ok()) return;
-  --segments_[batch.segment].pending_batch_count;
-  if (IsFree(segments_[batch.segment])) {
-    CountRareBranch("store.batch_outlived_checkpoint");
-    CountFreeSegments();
-  }
+  if (status.ok()) FinishSegmentWrite(batch.segment);
+}
+
+void Journal::FinishSegmentWrite(uint32_t segment_index) {
+  Segment& segment = segments_[segment_index];
+  --segment.pending_write_count;
+  if (!IsFree(segment)) return;
+  if (segment.epoch) CountRareBranch("store.batch_outlived_checkpoint");
+  CountFreeSegments();
 }
 
 void Journal::ScheduleIdleConfirmation() {

@@ -54,8 +54,8 @@ class Journal {
     int pending_write_count = 0;
   };
   struct Segment {
-    uint64_t epoch = 0;
-    uint32_t pending_batch_count = 0;
+    std::optional<uint64_t> epoch;  // Empty until it is opened.
+    uint32_t pending_write_count = 0;
     bool has_marker = false;
   };
   struct Confirmation {
@@ -72,7 +72,9 @@ class Journal {
   void WriteSealedBatches();
   void OpenSegment();
   void WriteBatch(const std::shared_ptr<Batch>& batch);
+  void PreallocateNextSegment();
   void HandleAttempt(Batch& batch, const absl::Status& status);
+  void FinishSegmentWrite(uint32_t segment_index);
   void CountFreeSegments();
   void ScheduleIdleConfirmation();
 
@@ -96,6 +98,7 @@ class Journal {
   uint64_t epoch_ = 0;
   uint64_t oldest_live_epoch_ = 0;
   uint32_t epoch_segment_count_ = 0;
+  uint64_t preallocated_size_ = 0;  // Of the last of `segments_`, if that has not been opened.
   Timer idle_timer_{loop_};
   CallbackScope scope_;
 };

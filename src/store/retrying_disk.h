@@ -39,6 +39,8 @@ class RetryingDisk {
   // True if a write has failed, and no write that started later has succeeded.
   bool IsFailingWrites() const { return failed_write_number_ > successful_write_number_; }
 
+  bool IsInFileSystem() const { return disk_.IsInFileSystem(); }
+
   // An error says nothing about a request that arrived during the attempt, since the disk may have recovered.
   // In a callback that reports an error, IsErrorNewerThan tells if its attempt started after GetAttemptCount
   // returned `attempt_count`.

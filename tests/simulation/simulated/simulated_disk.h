@@ -73,6 +73,7 @@ struct SimulatedDiskOptions {
   std::function<bool(const SimulatedDiskOperation&)> should_fail;
   // Whether a write reaches the medium at its start instead of at its completion. The default is random.
   std::function<bool(const SimulatedDiskOperation&)> should_apply_early;
+  bool is_in_file_system = false;  // Changes only the result of IsInFileSystem.
 };
 
 // One process's handle on a medium. Destroying it is a crash of that process: callbacks are dropped, and a
@@ -87,6 +88,7 @@ class SimulatedDisk final : public Disk {
 
   uint64_t GetSize() const override { return medium_.options_.size; }
   uint32_t GetSectorSize() const override { return medium_.options_.sector_size; }
+  bool IsInFileSystem() const override { return options_.is_in_file_system; }
   void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override;
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
              StatusCallback callback) override;

@@ -29,6 +29,7 @@ struct ScenarioOptions {
   bool has_read_errors = false;
   bool is_misaligned = false;   // Most ranges start or end inside a block.
   bool converts_table = false;  // Rounds start with the checksum table of format 4.
+  bool is_in_file_system = false;
 };
 
 class CrashScenario {
@@ -38,7 +39,8 @@ class CrashScenario {
         random_(harness_.scheduler.random()),
         has_read_errors_(options.has_read_errors),
         is_misaligned_(options.is_misaligned),
-        converts_table_(options.converts_table) {}
+        converts_table_(options.converts_table),
+        is_in_file_system_(options.is_in_file_system) {}
 
   void Run() {
     ExpectOk(harness_.Format());
@@ -96,7 +98,8 @@ class CrashScenario {
             [this](const auto& operation) {
               return IsUnwritable(operation) || IsUnreadable(operation) ||
                      random_.DrawBool(error_probability_);
-            }};
+            },
+        .is_in_file_system = is_in_file_system_};
   }
 
   // The blocks are in the parts of each area that the scenario uses.
@@ -356,6 +359,7 @@ class CrashScenario {
   const bool has_read_errors_;
   const bool is_misaligned_;
   const bool converts_table_;
+  const bool is_in_file_system_;
   RangeSet unreadable_ranges_;
   std::map<ReplicaId, Replica> replicas_;
   std::array<ReplicaId, kReplicaCount> active_ids_{};
@@ -385,6 +389,8 @@ void RunCrashScenarios(ScenarioOptions options) {
 }
 
 TEST(StoreCrashTest, KeepsItsContractUnderRandomFaults) { RunCrashScenarios({}); }
+
+TEST(StoreCrashTest, PreallocatedJournalKeepsTheContract) { RunCrashScenarios({.is_in_file_system = true}); }
 
 TEST(StoreCrashTest, TransientReadErrorsDestroyNothing) { RunCrashScenarios({.has_read_errors = true}); }
 
