@@ -23,6 +23,8 @@ constexpr uint64_t kLowCheckDivisor = 8;
 
 // Reserved with each operation for the headers that the store may add, and refunded if unused.
 constexpr uint64_t kMaxOverheadBytes = 2 * kBlockSize;
+// The same for this many further layers: a read finds out only from a layer's data what that layer inherits.
+constexpr uint64_t kExtraLayerCount = 3;
 // The first operations after a pause may each pad a unit of the largest disks.
 constexpr uint64_t kInitialDeferredBytes = 128 * kKiB;
 constexpr Duration kDeferredPeakLifetime = 2s;
@@ -87,7 +89,10 @@ bool BackgroundLimiter::TryReserveOperation(uint64_t byte_count) {
     return false;
   }
   if (loop_.GetTime() >= peak_expiry_time_) peak_deferred_bytes_ = kInitialDeferredBytes;
-  const uint64_t reserved_bytes = byte_count + kMaxOverheadBytes + peak_deferred_bytes_;
+  const uint64_t layer_bytes = snapshots_ != nullptr && snapshots_->HasLayers()
+                                   ? kExtraLayerCount * (std::min(byte_count, kMaxDataLength) + kBlockSize)
+                                   : 0;
+  const uint64_t reserved_bytes = byte_count + kMaxOverheadBytes + peak_deferred_bytes_ + layer_bytes;
   if (const Duration delay = TryReserveBudgets(reserved_bytes); delay > 0s) {
     retry_timer_.Start(delay + Duration(loop_.GenerateRandom() % kMaxRetryJitter.count()),
                        [this] { RetryOperations(); });

@@ -31,6 +31,11 @@ class BackgroundLimiter final : public MergePacer {
   bool TryAcquire(uint64_t byte_count);
   void Release(uint64_t byte_count);
 
+  // Paces the store's merges, and allows for the reads of several layers that one operation can cause.
+  void PaceSnapshots(SnapshotStore& snapshots) {
+    snapshots_ = &snapshots;
+    snapshots.SetMergePacer(*this);
+  }
   void AcquireBudget(uint64_t byte_count, Task start) override;
   void ReleaseBudget(uint64_t byte_count) override;
 
@@ -86,6 +91,7 @@ class BackgroundLimiter final : public MergePacer {
   uint64_t checked_bandwidth_ = UINT64_MAX;
   MonotonicTime check_expiry_time_;
   Duration unchecked_delay_{};
+  const SnapshotStore* snapshots_ = nullptr;
   std::deque<MergeStep> merge_steps_;
   bool is_merge_next_ = false;
   Timer retry_timer_;

@@ -81,7 +81,8 @@ void DiskConnection::HandleStreamRequest(Frame request) {
       return HandleGetChanges(request);
     default:
       if (header.IsSnapshotAccess() || header.type == FrameType::kSeal) [[unlikely]] {
-        const absl::Status status = disk_.replica_table.snapshots().CheckDiskRequest(request);
+        const absl::Status status =
+            disk_.replica_table.snapshots().CheckDiskRequest(stream_->replica().id(), request);
         if (!status.ok()) return SendStatus(header, status);
       }
       if (header.IsWrite() && !stream_->replica().IsInsideVolume(header.range())) {

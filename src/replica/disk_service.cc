@@ -218,7 +218,7 @@ class DiskServiceImpl final : public DiskService {
     SW_RETURN_IF_ERROR(mounted_->replica_table.LoadReplicas());
     mounted_->prober.SetStateChangeHandler(options_.state_change_handler);
     copier_.emplace(loop_, *mounted_);
-    mounted_->store->GetSnapshotStore().SetMergePacer(mounted_->scheduler.limiter());
+    mounted_->scheduler.limiter().PaceSnapshots(mounted_->store->GetSnapshotStore());
     mounted_->store->SetDeferredWorkHandler(
         [this](uint64_t byte_count) { mounted_->scheduler.limiter().RecordDeferredBytes(byte_count); });
     disk_.SetStartHandler([this](TrafficClass traffic_class, uint64_t byte_count) {

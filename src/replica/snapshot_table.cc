@@ -76,8 +76,8 @@ std::optional<pb::SnapshotCopy> SnapshotTable::FindCopy(SnapshotKey key) const {
 }
 
 std::optional<pb::SnapshotSummary> SnapshotTable::SummarizeCopies() const {
+  if (!snapshots_.HasLayers()) return std::nullopt;
   const LayerUsage usage = snapshots_.GetLayerUsage();
-  if (usage.snapshot_count == 0 && usage.deleted_layer_count == 0) return std::nullopt;
   pb::SnapshotSummary summary;
   summary.set_snapshot_bytes(usage.snapshot_bytes);
   summary.set_snapshot_count(usage.snapshot_count);
@@ -184,7 +184,7 @@ absl::StatusOr<pb::GetChangesReply> SnapshotTable::GetChanges(ReplicaId replica_
   return reply;
 }
 
-absl::Status SnapshotTable::CheckDiskRequest(const Frame& request) const {
+absl::Status SnapshotTable::CheckDiskRequest(ReplicaId replica_id, const Frame& request) const {
   const FrameHeader& header = request.header;
   if (pb::SnapshotDescription description;
       header.type == FrameType::kSeal && (request.payload.size() > SnapshotStore::kMaxLabelMetadataSize ||
@@ -193,6 +193,8 @@ absl::Status SnapshotTable::CheckDiskRequest(const Frame& request) const {
         fmt::format("the payload of {} bytes is not a SnapshotDescription of at most {} bytes",
                     request.payload.size(), SnapshotStore::kMaxLabelMetadataSize));
   }
+  // The host reports a refusal as permanent.
+  if (header.type == FrameType::kSeal) return SetRefusal(snapshots_.CheckNewSnapshot(replica_id), true);
   if (header.type != FrameType::kWrite || header.IsSnapshotRepair()) return absl::OkStatus();
   const StoreUsage usage = store_.GetUsage();
   if (usage.allocated_bytes < usage.capacity_bytes / 100 * kMaxFillUsagePercent) return absl::OkStatus();
@@ -210,7 +212,7 @@ void StartSnapshotOperation(SnapshotStore& snapshots, ReplicaId replica_id, Fram
     return snapshots.ScrubSnapshot(key, header.range(), std::move(callback));
   StatusCallback finish = [callback = std::move(callback)](const absl::Status& status) mutable {
     if (status.ok()) return callback(Buffer());
-    callback(absl::IsFailedPrecondition(status) ? SetRefusal(status, true) : status);
+    callback(SetRefusal(status, false));
   };
   if (pb::SnapshotDescription description; header.type == FrameType::kSeal) {
     if (!ParseMessage(request.payload, description)) description.Clear();

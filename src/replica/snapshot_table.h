@@ -34,7 +34,7 @@ class SnapshotTable {
   absl::StatusOr<pb::GetChangesReply> GetChanges(ReplicaId replica_id,
                                                  const pb::GetChangesRequest& request) const;
   // Must succeed before StartSnapshotOperation.
-  absl::Status CheckDiskRequest(const Frame& request) const;
+  absl::Status CheckDiskRequest(ReplicaId replica_id, const Frame& request) const;
 
  private:
   pb::SnapshotList ListCopies(ReplicaId replica_id, const std::map<SnapshotKey, RangeSet>& damage) const;

@@ -55,6 +55,9 @@ class LayeredSnapshotStore final : public SnapshotStore {
   void RepairSnapshot(SnapshotKey key, uint64_t offset, Buffer data, StatusCallback callback) override;
   std::map<SnapshotKey, RangeSet> GetSuspectSnapshotRanges() const override;
 
+  bool HasLayers() const override {
+    return state_.layers.GetSnapshotCount() > 0 || !state_.layers.deleted_numbers().empty();
+  }
   LayerUsage GetLayerUsage() const override;
   uint64_t GetInheritedBytes(ReplicaId replica_id) const override;
   void SetMergePacer(MergePacer& pacer) override { merger_.SetPacer(pacer); }

@@ -136,6 +136,8 @@ class SnapshotStore {
   // repaired. Store::SetDamageHandler covers these too.
   virtual std::map<SnapshotKey, RangeSet> GetSuspectSnapshotRanges() const = 0;
 
+  // True if a layer may inherit from another. Takes constant time, unlike GetLayerUsage.
+  virtual bool HasLayers() const = 0;
   virtual LayerUsage GetLayerUsage() const = 0;
   // The extents of the replica's ancestors, which Store::GetAllocatedBytes omits. Requires that it exists.
   virtual uint64_t GetInheritedBytes(ReplicaId replica_id) const = 0;

@@ -1,5 +1,7 @@
 #include "tests/simulation/seeded/snapshot_workload.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/coverage.h"
 
 namespace sidewinder {
@@ -79,6 +81,14 @@ void SnapshotWorkload::CheckSnapshots() {
     return world_.IsSettled(volume_id_) && tracker_.AreCopiesComplete();
   };
   if (!world_.WaitUntil(is_complete, 180s)) {
+    for (const SimulatedServer& server : world_.servers()) {
+      for (const auto listing = server.ListReplicas();
+           const pb::StoredReplica& replica : listing.replicas()) {
+        for (const pb::SnapshotCopy& copy : replica.snapshots())
+          spdlog::info("{} replica_id={:016x} has {}", server.name(), replica.replica_id(),
+                       copy.ShortDebugString());
+      }
+    }
     SimulatedAttachment* owner = world_.FindOwner(volume_id_);
     return world_.ReportViolation(
         fmt::format("snapshots not healed: vol{}: {}", volume_id_,
