@@ -33,6 +33,7 @@ pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result) {
   *reply.mutable_mismatched() = SummarizeRanges(result.mismatched_ranges);
   *reply.mutable_unreadable() = SummarizeRanges(result.unreadable_ranges);
   reply.set_mismatch_bytes(result.mismatch_bytes);
+  if (result.snapshots.ByteSizeLong() > 0) *reply.mutable_snapshots() = result.snapshots;
   return reply;
 }
 

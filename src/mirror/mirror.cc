@@ -102,9 +102,10 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void Scrub(ReplicaId kept_replica_id, ResultCallback<ScrubResult> callback) override {
     AdmitRequest(write_gate_, &RequestGate::uncommitted_requests, std::move(callback),
                  [this, kept_replica_id](MonotonicTime, auto done) {
-                   if (absl::Status status = scrubber_.CheckPreconditions(kept_replica_id); !status.ok())
-                     return PostError(std::move(done), std::move(status));
-                   scrubber_.Start(kept_replica_id, std::move(done));
+                   absl::Status status = scrubber_.CheckPreconditions(kept_replica_id);
+                   status.Update(snapshots_.CheckScrubPreconditions());
+                   if (!status.ok()) return PostError(std::move(done), std::move(status));
+                   scrubber_.Start(kept_replica_id, snapshots_.AppendScrub(std::move(done)));
                  });
   }
 

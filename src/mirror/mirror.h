@@ -58,7 +58,7 @@ class Mirror : public BlockDevice {
 
   // Compares the in-sync replicas as background traffic. FailedPrecondition if fewer than two are in sync or
   // a scrub is running; Aborted if the in-sync set changes. Repairs damage, and unless `kept_replica_id` is
-  // 0, replaces what differs with the data of that replica.
+  // 0, replaces what differs with the data of that replica. Then scrubs the snapshots.
   virtual void Scrub(ReplicaId kept_replica_id, ResultCallback<ScrubResult> callback) = 0;
 
   // These two serve HostService.CreateSnapshot and RevertAttachment, once the mirror serves guests.

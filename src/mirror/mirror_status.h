@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "base/types.h"
+#include "proto/host.pb.h"
 
 namespace sidewinder {
 
@@ -90,6 +91,7 @@ struct ScrubResult {
   uint64_t repaired_bytes = 0;
   std::vector<ByteRange> mismatched_ranges;
   std::vector<ByteRange> unreadable_ranges;
+  pb::SnapshotScrubResult snapshots;
 };
 
 }  // namespace sidewinder

@@ -196,12 +196,33 @@ PLANTED_BUGS = {
     "background_limit_too_high": Substitution(
         "replica/replica_config.h", "background_fraction = 0.2", "background_fraction = 0.25"
     ),
+    "snapshot_of_unreconciled_replicas": Substitution(
+        "mirror/snapshots/snapshot_inventory.cc", "context.divergence.unreconciled_blocks().IsEmpty()", "true"
+    ),
+    "snapshot_ignores_failed_write": Substitution(
+        "mirror/snapshots/snapshot_cutter.cc",
+        "replica->write_failure_count() != copy.write_failure_count", "false"
+    ),
+    "snapshot_ignores_pending_failure": Substitution(
+        "mirror/snapshots/snapshot_cutter.cc",
+        "~context_.replicas.GetMask(&Replica::is_failing_writes); for (const auto& [sequence, write] : "
+        "write_path_.pending_writes()) mask &= ~write->failed_mask;",
+        "kAllReplicasMask;",
+    ),
+    "snapshot_backfill_omits_zeroes": Substitution(
+        "mirror/snapshots/snapshot_transfer.cc", "if (range.end() > offset)", "if (false)"
+    ),
+    "snapshot_offset_includes_unwritten_parts": Substitution(
+        "mirror/snapshots/snapshot_transfer.cc", "if (!steps_.empty()) return steps_.begin()->first;", ""
+    ),
 }
 
 
 def find_failure(builder: VariantBuilder, bug: Substitution, seed_count: int, job_count: int) -> str | None:
     """Returns the first failing seed or, if there is none, the first failing scripted scenario."""
     seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
+    if "snapshot" in bug.path:
+        seed_options.append("--snapshots")
     for target, options in ("sidewinder-simulate", seed_options), ("mirror_test", []), ("policy_test", []):
         command = [builder.build_variant(target, [bug]), *options]
         for line in subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines():

@@ -140,9 +140,7 @@ void SnapshotCutter::AdvanceCopy(Cut& cut, Copy& copy) {
     CountRareBranch("snapshot.copy_abandoned");
     copy.state = CopyState::kFailed;
     cut.error.Update(absl::UnavailableError("a write or a connection failed during the snapshot"));
-    if (replica == nullptr) return;
-    return inventory_.SendRequest(*replica, MakeSnapshotRequest(pb::SetSnapshotRequest::DELETE, snapshot_id),
-                                  [](const absl::Status&) {});
+    return inventory_.RequestRefresh();  // Backfiller deletes the copy.
   }
   if (HasUnansweredWrite(*replica, cut.description.write_sequence()))
     return context_.clock.WakeAfter(kCutPollInterval);

@@ -48,14 +48,22 @@ void SnapshotInventory::RecordList(const Replica& replica, pb::SnapshotList list
   Entry& entry = entries_[replica.slot_index];
   entry.replica_id = replica.id();
   entry.list = std::move(list);
-  entry.refresh_time = entry.list.copies().empty()
-                           ? MonotonicTime::max()
-                           : context_.clock.GetTime() + context_.AddJitter(kSnapshotListInterval);
+  entry.refresh_time = context_.clock.GetTime() + context_.AddJitter(kSnapshotListInterval);
   is_unused_ &= entry.list.copies().empty();
   ++version_;
+  for (const ByteRange range : DecodeRanges(entry.list.damaged_ranges()).value_or(std::vector<ByteRange>()))
+    damage_[{replica.id(), entry.list.damaged_snapshot_id()}].Add(range);
+}
+
+bool SnapshotInventory::IsRefreshDue() const {
+  return std::ranges::any_of(context_.replicas.Select(GetListedMask()), [this](const Replica* replica) {
+    const Entry& entry = entries_[replica->slot_index];
+    return entry.is_refreshing || entry.refresh_time <= context_.clock.GetTime();
+  });
 }
 
 void SnapshotInventory::RequestRefresh() {
+  is_unused_ = false;
   for (Entry& entry : entries_) entry.refresh_time = context_.clock.GetTime();
   context_.clock.WakeNow();
 }
@@ -110,12 +118,11 @@ std::map<SnapshotId, const pb::SnapshotDescription*> SnapshotInventory::ListSnap
   return snapshots;
 }
 
-std::pair<SnapshotId, std::vector<ByteRange>> SnapshotInventory::TakeDamage(const Replica& replica) {
-  pb::SnapshotList& list = entries_[replica.slot_index].list;
-  if (!list.has_damaged_ranges()) return {};
-  auto ranges = DecodeRanges(list.damaged_ranges()).value_or(std::vector<ByteRange>());
-  list.clear_damaged_ranges();
-  return {list.damaged_snapshot_id(), std::move(ranges)};
+void SnapshotInventory::RecordDamage(const Replica& replica, const std::vector<ByteRange>& ranges) {
+  for (const pb::SnapshotCopy& copy : GetList(replica).copies()) {
+    if (!IsCompleteCopy(copy)) continue;
+    for (const ByteRange range : ranges) damage_[{replica.id(), copy.description().snapshot_id()}].Add(range);
+  }
 }
 
 void SnapshotInventory::SendRequest(Replica& replica, const pb::SetSnapshotRequest& request,

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "mirror/mirror_context.h"
+#include "store/snapshot_store.h"
 
 namespace sidewinder {
 
@@ -38,8 +39,10 @@ class SnapshotInventory {
   // Refreshes the lists as due.
   void Advance();
   void RequestRefresh();
+  // True until each listed replica has answered a RequestRefresh.
+  bool IsRefreshDue() const;
 
-  // True until a list has had a copy, so that volumes without snapshots skip all other work.
+  // True until a list has had a copy or is refreshed, so that volumes without snapshots skip all other work.
   bool IsUnused() const { return is_unused_; }
   // Changes with each list.
   uint64_t version() const { return version_; }
@@ -55,8 +58,11 @@ class SnapshotInventory {
   // The snapshots with a holder, backfill bases included. The pointers are valid until the next reply.
   std::map<SnapshotId, const pb::SnapshotDescription*> ListSnapshots() const;
   bool IsDeleted(SnapshotId snapshot_id) const;
-  // Returns the damage of the replica's last list, only once.
-  std::pair<SnapshotId, std::vector<ByteRange>> TakeDamage(const Replica& replica);
+
+  // Notes what a read has found. It applies to each snapshot of the replica, since any may share the sectors.
+  void RecordDamage(const Replica& replica, const std::vector<ByteRange>& ranges);
+  // The damage that reads and lists have named, and that no repair has taken yet.
+  std::map<SnapshotKey, RangeSet>& damage() { return damage_; }
 
   // Requires a listed replica. The reply updates its list, runs `callback`, and wakes the mirror.
   void SendRequest(Replica& replica, const pb::SetSnapshotRequest& request, StatusCallback callback);
@@ -73,6 +79,7 @@ class SnapshotInventory {
 
   MirrorContext& context_;
   std::array<Entry, kMaxReplicaCount> entries_;  // By slot.
+  std::map<SnapshotKey, RangeSet> damage_;
   bool is_unused_ = true;
   uint64_t version_ = 0;
   CallbackScope scope_;

@@ -3,6 +3,7 @@
 #include "mirror/snapshots/backfiller.h"
 #include "mirror/snapshots/reverter.h"
 #include "mirror/snapshots/snapshot_repairer.h"
+#include "mirror/snapshots/snapshot_scrubber.h"
 
 namespace sidewinder {
 
@@ -18,6 +19,9 @@ class SnapshotManager {
 
   // Requires a mirror that serves.
   void Advance();
+  absl::Status CheckScrubPreconditions() const;
+  // Returns a callback for the volume's scrub that scrubs the snapshots, and then runs `callback`.
+  ResultCallback<ScrubResult> AppendScrub(ResultCallback<ScrubResult> callback);
   void FailRequests(const absl::Status& error);
   void AddToStatus(MirrorStatus& status) const;
 
@@ -28,6 +32,7 @@ class SnapshotManager {
   SnapshotCutter cutter_{context_, write_path_, inventory_};
   Backfiller backfiller_{context_, inventory_, cutter_};
   SnapshotRepairer repairer_{context_, inventory_};
+  SnapshotScrubber scrubber_{context_, inventory_};
   Reverter reverter_{context_, write_path_, inventory_};
 };
 

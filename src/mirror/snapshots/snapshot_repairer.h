@@ -4,26 +4,24 @@
 
 namespace sidewinder {
 
-// Sends another copy's data for the damage that a server lists in a snapshot. The server writes only the
-// sectors that it cannot read. Each list leads to one attempt, so damage in every copy is retried slowly.
+// Sends another copy's data for the damage in the inventory. The server writes only the sectors that it
+// cannot read. Each report of damage leads to one attempt, and the next list or scrub repeats what remains.
 class SnapshotRepairer {
  public:
   SnapshotRepairer(MirrorContext& context, SnapshotInventory& inventory)
       : context_(context), inventory_(inventory) {}
 
   void Advance();
-  bool IsIdle() const { return !transfer_; }
+  bool HasWork() const { return transfer_ || !inventory_.damage().empty(); }
 
  private:
-  void StartRepair(const Replica& target);
+  void StartRepair(SnapshotKey key, const RangeSet& ranges);
   void WritePart(SnapshotId snapshot_id, SnapshotPart part, StatusCallback callback);
 
   MirrorContext& context_;
   SnapshotInventory& inventory_;
   StreamHandle target_;
   std::optional<SnapshotTransfer> transfer_;
-  bool has_skipped_part_ = false;
-  MonotonicTime next_start_time_;
 };
 
 }  // namespace sidewinder

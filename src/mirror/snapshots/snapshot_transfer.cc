@@ -11,6 +11,15 @@ constexpr size_t kMaxTransferStepCount = 4;
 
 }  // namespace
 
+absl::StatusOr<SnapshotChanges> ParseChanges(const Frame& reply) {
+  SW_RETURN_IF_ERROR(GetReplyStatus(reply));
+  pb::GetChangesReply message;
+  if (!ParseMessage(reply.payload, message)) return absl::InternalError("the reply is not a GetChangesReply");
+  SW_ASSIGN_OR_RETURN(const auto changed_ranges, DecodeRanges(message.changed_ranges()));
+  SW_ASSIGN_OR_RETURN(const auto allocated_ranges, DecodeRanges(message.allocated_ranges()));
+  return SnapshotChanges{RangeSet(changed_ranges), RangeSet(allocated_ranges)};
+}
+
 FrameHeader MakeSnapshotHeader(FrameType type, SnapshotId snapshot_id, ByteRange range, uint8_t flags) {
   return {.type = type,
           .flags = static_cast<uint8_t>(flags | kBackgroundFlag | kSnapshotFlag),
@@ -19,7 +28,7 @@ FrameHeader MakeSnapshotHeader(FrameType type, SnapshotId snapshot_id, ByteRange
           .sequence = snapshot_id};
 }
 
-SnapshotTransfer::SnapshotTransfer(MirrorContext& context, const SnapshotInventory& inventory,
+SnapshotTransfer::SnapshotTransfer(MirrorContext& context, SnapshotInventory& inventory,
                                    const Replica& source, pb::GetChangesRequest query, uint64_t end_offset,
                                    Writer writer)
     : context_(context),
@@ -29,7 +38,7 @@ SnapshotTransfer::SnapshotTransfer(MirrorContext& context, const SnapshotInvento
       end_offset_(end_offset),
       writer_(std::move(writer)) {}
 
-SnapshotTransfer::SnapshotTransfer(MirrorContext& context, const SnapshotInventory& inventory,
+SnapshotTransfer::SnapshotTransfer(MirrorContext& context, SnapshotInventory& inventory,
                                    const Replica& source, SnapshotId snapshot_id,
                                    const std::vector<ByteRange>& ranges, Writer writer)
     : SnapshotTransfer(context, inventory, source, pb::GetChangesRequest(), 0, std::move(writer)) {
@@ -64,22 +73,18 @@ void SnapshotTransfer::ListChanges(Replica& source) {
                    scope_.Bind([this, &source](const FrameHeader&, const Frame& reply) {
                      is_listing_ = false;
                      error_.Update(IsSuccessful(reply)
-                                       ? RecordChanges(reply.payload)
+                                       ? RecordChanges(reply)
                                        : GetSnapshotReplyStatus(source.location().server(), reply));
                      context_.clock.WakeNow();
                    }));
 }
 
-absl::Status SnapshotTransfer::RecordChanges(const Buffer& payload) {
-  pb::GetChangesReply reply;
-  if (!ParseMessage(payload, reply)) return absl::InternalError("the reply is not a GetChangesReply");
-  SW_ASSIGN_OR_RETURN(const auto changed_ranges, DecodeRanges(reply.changed_ranges()));
-  SW_ASSIGN_OR_RETURN(const auto allocated_ranges, DecodeRanges(reply.allocated_ranges()));
-  const RangeSet allocation(allocated_ranges);
+absl::Status SnapshotTransfer::RecordChanges(const Frame& reply) {
+  SW_ASSIGN_OR_RETURN(const SnapshotChanges changes, ParseChanges(reply));
   const ByteRange page{query_.offset(), std::min(kChangeListLength, end_offset_ - query_.offset())};
-  for (const ByteRange range : RangeSet(changed_ranges).GetRuns(page)) {
+  for (const ByteRange range : changes.changed_ranges.GetRuns(page)) {
     uint64_t offset = range.offset;
-    for (const ByteRange run : allocation.GetRuns(range)) {
+    for (const ByteRange run : changes.allocated_ranges.GetRuns(range)) {
       if (run.offset > offset) runs_.push_back({{offset, run.offset - offset}, /*is_zero=*/true});
       runs_.push_back({run, /*is_zero=*/false});
       offset = run.end();
@@ -137,6 +142,7 @@ void SnapshotTransfer::HandleReadReply(uint64_t offset, const Replica& replica, 
   if (damaged_ranges.empty())
     return error_.Update(GetSnapshotReplyStatus(replica.location().server(), reply));
   CountRareBranch("snapshot.part_damaged");
+  if (end_offset_ > 0) inventory_.RecordDamage(replica, damaged_ranges);
   const Step whole = steps_.extract(offset).mapped();
   RangeSet readable_ranges({&range, 1});
   readable_ranges.Remove(RangeSet(damaged_ranges));

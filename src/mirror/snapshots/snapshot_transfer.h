@@ -23,10 +23,10 @@ class SnapshotTransfer {
   using Writer = absl::AnyInvocable<void(SnapshotPart part, StatusCallback callback)>;
 
   // Transfers the changes that `source` lists for `query`, from its offset up to `end_offset`.
-  SnapshotTransfer(MirrorContext& context, const SnapshotInventory& inventory, const Replica& source,
+  SnapshotTransfer(MirrorContext& context, SnapshotInventory& inventory, const Replica& source,
                    pb::GetChangesRequest query, uint64_t end_offset, Writer writer);
-  // Transfers `ranges`.
-  SnapshotTransfer(MirrorContext& context, const SnapshotInventory& inventory, const Replica& source,
+  // Transfers `ranges`. Unlike the other, it records no damage, so that a repair starts no further one.
+  SnapshotTransfer(MirrorContext& context, SnapshotInventory& inventory, const Replica& source,
                    SnapshotId snapshot_id, const std::vector<ByteRange>& ranges, Writer writer);
 
   // Starts reads only if `may_read` is set.
@@ -52,14 +52,14 @@ class SnapshotTransfer {
   };
 
   void ListChanges(Replica& source);
-  absl::Status RecordChanges(const Buffer& payload);
+  absl::Status RecordChanges(const Frame& reply);
   void StartSteps();
   void ReadPart(Step& step, Replica& source);
   void HandleReadReply(uint64_t offset, const Replica& replica, Frame reply);
   void WritePart(Step& step);
 
   MirrorContext& context_;
-  const SnapshotInventory& inventory_;
+  SnapshotInventory& inventory_;
   const StreamHandle source_;
   pb::GetChangesRequest query_;  // The next one.
   const uint64_t end_offset_;
@@ -70,6 +70,13 @@ class SnapshotTransfer {
   absl::Status error_;
   CallbackScope scope_;
 };
+
+struct SnapshotChanges {
+  RangeSet changed_ranges;
+  RangeSet allocated_ranges;
+};
+// Takes the reply to a kGetChanges.
+absl::StatusOr<SnapshotChanges> ParseChanges(const Frame& reply);
 
 // Returns a request with kSnapshotFlag.
 FrameHeader MakeSnapshotHeader(FrameType type, SnapshotId snapshot_id, ByteRange range, uint8_t flags = 0);

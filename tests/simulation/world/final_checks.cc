@@ -74,6 +74,8 @@ void StartCheckedScrub(World& world, VolumeId volume_id, StatusCallback callback
         if (result.ok() && result->mismatch_bytes != 0)
           world.ReportViolation(
               fmt::format("scrub mismatch: vol{} mismatch_bytes={}", volume_id, result->mismatch_bytes));
+        if (result.ok() && result->snapshots.mismatch_bytes() != 0)
+          world.ReportViolation(fmt::format("scrub mismatch: the snapshots of vol{}", volume_id));
         callback(result.status());
       });
 }

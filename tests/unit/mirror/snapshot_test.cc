@@ -1,4 +1,5 @@
 #include "controller/operations/volume_creation.h"
+#include "store/layout.h"
 #include "tests/simulation/world/snapshot_tracker.h"
 #include "tests/unit/mirror/scenario.h"
 
@@ -54,6 +55,33 @@ class SnapshotScenario : public Scenario {
   }
 
   static pb::DiskReport GetDiskReport(const SimulatedServer& server) { return server.GetReport().disks(0); }
+
+  // Changes every stored instance of one sector, and restarts the server to empty its cache.
+  void DamageSnapshot(SimulatedServer& server, SnapshotId snapshot_id, uint64_t offset) {
+    world_.RunFor(60s);  // For a checkpoint.
+    if (server.name() == "server0") tracker_.CheckCopies(snapshot_id);
+    server.Crash();
+    const StoreLayout layout = ChooseLayout(world_.config().medium.size);
+    const uint64_t start = layout.GetExtentOffset(0);
+    const Buffer data = server.medium(0).ReadBytes({start, 32 * kMiB});
+    for (uint64_t position = 0; position < data.size(); position += kSectorSize) {
+      LinearizabilityChecker::Contents contents;
+      if (guest_.checker()
+              .IdentifySectors(offset, data.span().subspan(position, kSectorSize), contents)
+              .ok() &&
+          contents.GetWriteId(offset) == tracker_.GetContents(snapshot_id).GetWriteId(offset))
+        server.medium(0).WriteBytes(start + position, std::array<uint8_t, 2>{0xab, 0xcd});
+    }
+    server.Start();
+    WaitUntilSettled();
+  }
+
+  pb::SnapshotScrubResult ScrubSnapshots() {
+    std::optional<absl::StatusOr<ScrubResult>> result;
+    world_.FindOwner(kVolumeId)->product().Scrub([&](auto reply) { result = std::move(reply); });
+    world_.WaitUntil([&] { return result.has_value(); });
+    return result.value().value().snapshots;
+  }
 
   // Attaches the clone to host1. Requires a checked copy on each replica.
   void CreateClone(VolumeId clone_id, SnapshotId snapshot_id, uint64_t size_bytes) {
@@ -206,6 +234,34 @@ TEST_F(SnapshotScenario, BackfillResumesAfterHostCrash) {
   const uint64_t read_bytes = GetDiskReport(server0_).resync_bytes_total();
   ExpectCompleteCopies();
   EXPECT_LT(GetDiskReport(server0_).resync_bytes_total() - read_bytes, remaining_bytes + 4 * kMiB);
+}
+
+TEST_F(SnapshotScenario, ScrubReadsSharedDataOnceAndRepairsDamage) {
+  WriteMebibytes(0, 4);
+  const SnapshotId snapshot_id = CreateSnapshot();
+  Write({8 * kMiB, kMiB});
+  CreateSnapshot();
+  WriteMebibytes(0, 4);
+  DamageSnapshot(server0_, snapshot_id, 0);
+  DamageSnapshot(server1_, snapshot_id, kMiB);
+  pb::SnapshotScrubResult result = ScrubSnapshots();
+  EXPECT_EQ(result.read_bytes() / kMiB, 5);
+  EXPECT_EQ(result.damaged_bytes(), 2 * kSectorSize);
+  EXPECT_EQ(result.unreadable_bytes(), 0);
+  ExpectCompleteCopies();
+  EXPECT_EQ(ScrubSnapshots().damaged_bytes(), 0);
+}
+
+TEST_F(SnapshotScenario, BackfillKeepsSectorUnreadableThatNoCopyHas) {
+  WriteMebibytes(0, 1);
+  const SnapshotId snapshot_id = CreateSnapshot();
+  WriteMebibytes(0, 1);
+  world_.corruption().SetCorruptDisk(MakeDiskSubject("server1", 0));
+  DamageSnapshot(server0_, snapshot_id, kBlockSize);
+  DamageSnapshot(server1_, snapshot_id, kBlockSize);
+  MoveFirstReplica();
+  ExpectCompleteCopies();
+  EXPECT_EQ(ScrubSnapshots().unreadable_bytes(), kSectorSize);
 }
 
 TEST_F(SnapshotScenario, RevertSurvivesHostPowerLossAndKeepsLaterSnapshots) {
