@@ -74,21 +74,26 @@ void SnapshotWorkload::InjectRevertFault() {
   });
 }
 
+// The slowest disks take minutes to copy the largest snapshots, so the short timeout applies to progress.
+bool SnapshotWorkload::WaitUntilBackfilled() {
+  constexpr Duration kProgressTimeout = 120s;
+  constexpr Duration kBackfillTimeout = 900s;
+  std::string last_copies;
+  MonotonicTime progress_time = loop_.GetTime();
+  const auto is_complete = [&] { return world_.IsSettled(volume_id_) && tracker_.AreCopiesComplete(); };
+  const auto has_ended = [&] {
+    world_.RunFor(200ms);
+    if (std::string copies = tracker_.DescribeCopies(); std::exchange(last_copies, copies) != copies)
+      progress_time = loop_.GetTime();
+    return is_complete() || loop_.GetTime() - progress_time > kProgressTimeout;
+  };
+  return world_.WaitUntil(has_ended, kBackfillTimeout) && is_complete();
+}
+
 void SnapshotWorkload::CheckSnapshots() {
   if (!world_.IsSettled(volume_id_)) return tracker_.CheckCopies();
-  const auto is_complete = [&] {
-    world_.RunFor(100ms);
-    return world_.IsSettled(volume_id_) && tracker_.AreCopiesComplete();
-  };
-  if (!world_.WaitUntil(is_complete, 180s)) {
-    for (const SimulatedServer& server : world_.servers()) {
-      for (const auto listing = server.ListReplicas();
-           const pb::StoredReplica& replica : listing.replicas()) {
-        for (const pb::SnapshotCopy& copy : replica.snapshots())
-          spdlog::info("{} replica_id={:016x} has {}", server.name(), replica.replica_id(),
-                       copy.ShortDebugString());
-      }
-    }
+  if (!WaitUntilBackfilled()) {
+    spdlog::info("copies:\n{}", tracker_.DescribeCopies());
     SimulatedAttachment* owner = world_.FindOwner(volume_id_);
     return world_.ReportViolation(
         fmt::format("snapshots not healed: vol{}: {}", volume_id_,

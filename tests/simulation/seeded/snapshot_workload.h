@@ -20,6 +20,7 @@ class SnapshotWorkload {
   void RunPeriodically();
   void RunStep();
   bool HasRoom();
+  bool WaitUntilBackfilled();
   void InjectRevertFault();
 
   World& world_;

@@ -120,6 +120,16 @@ bool SnapshotTracker::AreCopiesComplete() {
                              [&](const auto& entry) { return entry.second == layout.replicas_size(); });
 }
 
+std::string SnapshotTracker::DescribeCopies() {
+  std::string lines;
+  for (const pb::ReplicaLocation& replica : world_.GetVolumeRecord(volume_id_).layout().replicas()) {
+    const pb::StoredReplica stored = FindStoredReplica(replica).value_or(pb::StoredReplica());
+    for (const pb::SnapshotCopy& copy : stored.snapshots())
+      lines += fmt::format("{}: {}\n", replica.server(), copy.ShortDebugString());
+  }
+  return lines;
+}
+
 absl::Status SnapshotTracker::CheckCopy(const StoredSnapshot& copy) {
   const LinearizabilityChecker::Contents& contents = copy.contents;
   if (!contents.damaged_ranges.IsEmpty() && !world_.corruption().HasCorruptDisk())

@@ -36,6 +36,8 @@ class SnapshotTracker {
   std::vector<pb::ReplicaLocation> ListHolders(SnapshotId snapshot_id);
   // True if each snapshot is on every replica or on none, and no other copy exists.
   bool AreCopiesComplete();
+  // One line per copy.
+  std::string DescribeCopies();
   // Reports a violation if a copy of `snapshot_id` is wrong, or with 0, of any snapshot.
   void CheckCopies(SnapshotId snapshot_id = 0);
   // Reports a violation if a replica has lost a copy that it confirmed.
