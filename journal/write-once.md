@@ -66,6 +66,15 @@ A guest's 1 MiB arrives as four frames. On a 4.6 TB disk the first covered no wh
 In a second series, other jobs took much of the CPU time, and the ranges overlap. Random overwrites had 0.60 (0.38-0.80) of the raw disk, 0.36 (0.23-0.63) without combined writes, 0.39 (0.32-1.11) without the commit's wait,
 and 0.31 (0.30-0.59) at 2.0.1. Sequential ones had 0.34, 0.47, 0.36 and 0.41. Without a queue at the device, frames are rarely combined.
 
+The product has the first and the third change, and format 5. One series of three alternating runs:
+
+| 1 MiB overwrites | 2.0.1 | Product | Target |
+| --- | --- | --- | --- |
+| Random: share of the raw disk | 0.41 (0.33-0.43) | 0.72 (0.53-0.75) | 0.7 |
+| Sequential | 0.42 (0.41-0.44) | 0.52 (0.43-0.71) | 0.75, **missed** |
+
+Both still take 16.5 device operations. The median of a 4 KiB write at depth 1 was 401 µs (377-565) against 381 (287-762), which that series cannot tell apart.
+
 With all three changes, an import of 768 MiB with nbdcopy had 0.56-1.05 of the raw disk in six runs, with a median of 0.83. The earlier builds had 0.69-0.87, and 0.72. A move is not improved: its window of 1 MiB is the protocol's background credit.
 
 Two first attempts failed. Combining on every disk made a write of 1 MiB take a third of a second on a slow one, and four simulated cases with slow servers missed their limits. So a combined write now takes at most 12 ms at the recent rate.
