@@ -13,6 +13,8 @@ constexpr size_t kMaxCopyCount = SnapshotStore::kMaxAncestorCount + 16;
 constexpr size_t kMaxListedDamageCount = 256;
 // A backfill leaves the rest of the disk to guests.
 constexpr uint64_t kMaxFillUsagePercent = 95;
+// Above a base, overwrites allocate again, and no controller has checked the space for that.
+constexpr uint64_t kMaxBaseUsagePercent = 85;
 
 SnapshotLabel MakeSnapshotLabel(const pb::SnapshotDescription& description) {
   return {description.snapshot_id(), description.size_bytes(), description.SerializeAsString()};
@@ -184,22 +186,26 @@ absl::StatusOr<pb::GetChangesReply> SnapshotTable::GetChanges(ReplicaId replica_
   return reply;
 }
 
+absl::Status SnapshotTable::CheckUsage(uint64_t max_percent) const {
+  const StoreUsage usage = store_.GetUsage();
+  if (usage.allocated_bytes < usage.capacity_bytes / 100 * max_percent) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format("the disk is over {}% full", max_percent));
+}
+
 absl::Status SnapshotTable::CheckDiskRequest(ReplicaId replica_id, const Frame& request) const {
   const FrameHeader& header = request.header;
-  if (pb::SnapshotDescription description;
-      header.type == FrameType::kSeal && (request.payload.size() > SnapshotStore::kMaxLabelMetadataSize ||
-                                          !ParseMessage(request.payload, description))) {
+  if (header.type == FrameType::kWrite && !header.IsSnapshotRepair()) return CheckUsage(kMaxFillUsagePercent);
+  if (header.type != FrameType::kSeal) return absl::OkStatus();
+  pb::SnapshotDescription description;
+  if (request.payload.size() > SnapshotStore::kMaxLabelMetadataSize ||
+      !ParseMessage(request.payload, description)) {
     return absl::InvalidArgumentError(
         fmt::format("the payload of {} bytes is not a SnapshotDescription of at most {} bytes",
                     request.payload.size(), SnapshotStore::kMaxLabelMetadataSize));
   }
+  if (description.is_backfill_base()) SW_RETURN_IF_ERROR(CheckUsage(kMaxBaseUsagePercent));
   // The host reports a refusal as permanent.
-  if (header.type == FrameType::kSeal) return SetRefusal(snapshots_.CheckNewSnapshot(replica_id), true);
-  if (header.type != FrameType::kWrite || header.IsSnapshotRepair()) return absl::OkStatus();
-  const StoreUsage usage = store_.GetUsage();
-  if (usage.allocated_bytes < usage.capacity_bytes / 100 * kMaxFillUsagePercent) return absl::OkStatus();
-  return absl::ResourceExhaustedError(
-      fmt::format("the disk takes no backfill while it is over {}% full", kMaxFillUsagePercent));
+  return SetRefusal(snapshots_.CheckNewSnapshot(replica_id), true);
 }
 
 void StartSnapshotOperation(SnapshotStore& snapshots, ReplicaId replica_id, Frame request,

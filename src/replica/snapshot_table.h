@@ -38,6 +38,7 @@ class SnapshotTable {
 
  private:
   pb::SnapshotList ListCopies(ReplicaId replica_id, const std::map<SnapshotKey, RangeSet>& damage) const;
+  absl::Status CheckUsage(uint64_t max_percent) const;
   std::optional<pb::SnapshotCopy> FindCopy(SnapshotKey key) const;
 
   Store& store_;

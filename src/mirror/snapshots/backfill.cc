@@ -7,6 +7,8 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kFillOffsetInterval = 2s;
+// Without a guest's write, nothing ejects a frozen target, and other replicas may need a backfill too.
+constexpr Duration kFillProgressTimeout = 30s;
 
 }  // namespace
 
@@ -20,7 +22,8 @@ Backfill::Backfill(MirrorContext& context, SnapshotInventory& inventory, Backfil
       admission_(context, *context.replicas.Find(plan_.target_id)),
       is_created_(plan_.fill_offset.has_value()),
       stored_offset_(plan_.fill_offset.value_or(0)),
-      offset_store_time_(context.clock.GetTime()) {
+      offset_store_time_(context.clock.GetTime()),
+      progress_time_(offset_store_time_) {
   if (stored_offset_ > 0) CountRareBranch("snapshot.backfill_resumed");
   pb::GetChangesRequest query;
   query.set_snapshot_id(plan_.description.snapshot_id());
@@ -40,9 +43,10 @@ std::optional<absl::Status> Backfill::Advance() {
   const bool is_needed = !inventory_.IsDeleted(plan_.description.snapshot_id()) && target->IsInSync() &&
                          (context_.replicas.GetSurplusMask() & target->mask()) == 0;
   if (!result_ && is_needed) AdvanceSteps(*target);
-  // The next plan needs the list that an outstanding request returns.
-  if (is_request_outstanding_) return std::nullopt;
   if (!result_ && !is_needed) result_ = absl::OkStatus();
+  if (!result_ && context_.clock.CheckDeadline(progress_time_ + kFillProgressTimeout))
+    result_ = absl::DeadlineExceededError(
+        fmt::format("the backfill to {} makes no progress", target->location().server()));
   if (result_) admission_.ReleaseAdmission();
   return result_;
 }
@@ -51,8 +55,10 @@ void Backfill::AdvanceSteps(Replica& target) {
   const SnapshotId snapshot_id = plan_.description.snapshot_id();
   const bool is_admitted = admission_.AcquireAdmission();
   if (is_created_) transfer_->Advance(/*may_read=*/is_admitted);
-  if (is_request_outstanding_) return;
   const uint64_t offset = transfer_->GetCompletedOffset();
+  if (std::exchange(progress_offset_, offset) != offset || !std::exchange(is_admitted_, is_admitted))
+    progress_time_ = context_.clock.GetTime();
+  if (is_request_outstanding_) return;
   if (!is_created_) {
     pb::SetSnapshotRequest request = MakeSnapshotRequest(pb::SetSnapshotRequest::START_FILL, snapshot_id);
     *request.mutable_description() = plan_.description;

@@ -31,9 +31,12 @@ class Backfill {
   AdmissionLease admission_;  // Valid only while `target_` is.
   std::optional<SnapshotTransfer> transfer_;
   bool is_created_;
+  bool is_admitted_ = false;
   bool is_request_outstanding_ = false;
   uint64_t stored_offset_;
   MonotonicTime offset_store_time_;
+  MonotonicTime progress_time_;  // Also advances during the wait for admission.
+  uint64_t progress_offset_ = 0;
   std::optional<absl::Status> result_;
   CallbackScope scope_;
 };

@@ -87,14 +87,11 @@ bool BackfillPlanner::IsObsolete(const pb::SnapshotCopy& copy) const {
          (replicas_.GetMask(has_filling_child) & ~replicas_.GetSurplusMask()) == 0;
 }
 
-std::optional<std::pair<Replica*, SnapshotId>> BackfillPlanner::FindObsoleteCopy() const {
-  const ReplicaMask writable_mask = ~replicas_.GetMask(&Replica::is_failing_writes);
-  for (Replica* replica : replicas_.Select(inventory_.GetListedMask() & writable_mask)) {
-    for (const pb::SnapshotCopy& copy : inventory_.GetList(*replica).copies()) {
-      if (IsObsolete(copy)) return std::pair(replica, copy.description().snapshot_id());
-    }
+SnapshotId BackfillPlanner::FindObsoleteCopy(const Replica& replica) const {
+  for (const pb::SnapshotCopy& copy : inventory_.GetList(replica).copies()) {
+    if (IsObsolete(copy)) return copy.description().snapshot_id();
   }
-  return std::nullopt;
+  return 0;
 }
 
 }  // namespace sidewinder

@@ -22,8 +22,8 @@ class BackfillPlanner {
   // The next backfill for each pair of a target and a source. Those that can resume come first, and those
   // without a base last.
   const std::vector<BackfillPlan>& plans() const { return plans_; }
-  // Returns a copy that can never become complete, or a backfill base that no plan needs.
-  std::optional<std::pair<Replica*, SnapshotId>> FindObsoleteCopy() const;
+  // Returns a copy that can never become complete, or a backfill base that no plan needs. 0 if there is none.
+  SnapshotId FindObsoleteCopy(const Replica& replica) const;
 
  private:
   void AddPlan(const Replica& target, const Replica& source);

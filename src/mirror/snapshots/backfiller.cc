@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kMinBackfillRetryDelay = 100ms;
 constexpr Duration kMaxBackfillRetryDelay = 5s;
+constexpr Duration kDeletionRetryDelay = 1s;
 // After this many bases that did not reach both replicas, a backfill starts from zeroes.
 constexpr int kMaxBaseCount = 3;
 // A read error counts as permanent after this many attempts, which take about a minute.
@@ -16,12 +17,8 @@ constexpr int kMaxReadErrorCount = 20;
 
 Backfiller::State Backfiller::GetState() const {
   const ReplicaSet& replicas = context_.replicas;
-  return {inventory_.version(),
-          context_.layout().revision(),
-          inventory_.GetListedMask(),
-          replicas.GetInSyncMask(),
-          replicas.GetMask(&Replica::is_failing_writes),
-          cutter_.IsIdle()};
+  return {inventory_.version(),     context_.layout().revision(), inventory_.GetListedMask(),
+          replicas.GetInSyncMask(), inventory_.GetBusyMask(),     cutter_.IsIdle()};
 }
 
 void Backfiller::Advance() {
@@ -32,30 +29,34 @@ void Backfiller::Advance() {
     backfill_.reset();
     RecordResult(*result);
   }
-  if (is_request_outstanding_ || !HasWork() || !context_.clock.CheckDeadline(retry_time_)) return;
-  planned_state_.reset();
-  if (StartStep()) return;
-  planned_state_ = GetState();
-  failure_count_ = base_count_ = 0;
-  error_ = absl::OkStatus();
+  if (is_cutting_base_ || planned_state_ == GetState() || !context_.clock.CheckDeadline(retry_time_)) return;
+  planned_state_ = StartStep() ? std::nullopt : std::optional(GetState());
+}
+
+// Nothing waits for these, so a disk that freezes or fails holds up only its own backfills.
+void Backfiller::DeleteObsoleteCopies(const BackfillPlanner& planner) {
+  for (Replica* replica : context_.replicas.Select(inventory_.GetListedMask() & ~inventory_.GetBusyMask())) {
+    const SnapshotId snapshot_id = planner.FindObsoleteCopy(*replica);
+    if (snapshot_id == 0) continue;
+    CountRareBranch("snapshot.obsolete_copy_deleted");
+    inventory_.SendRequest(*replica, MakeSnapshotRequest(pb::SetSnapshotRequest::DELETE, snapshot_id),
+                           scope_.Bind([this](const absl::Status& status) {
+                             if (!status.ok()) retry_time_ = context_.clock.GetTime() + kDeletionRetryDelay;
+                           }));
+  }
 }
 
 bool Backfiller::StartStep() {
   const BackfillPlanner planner(context_.replicas, inventory_, cutter_);
-  const std::vector<BackfillPlan>& plans = planner.plans();
-  const auto obsolete_copy = planner.FindObsoleteCopy();
-  // A disk that fails a deletion must not hold up the backfills of the others.
-  if (obsolete_copy && (!std::exchange(has_deletion_failed_, false) || plans.empty())) {
-    CountRareBranch("snapshot.obsolete_copy_deleted");
-    is_request_outstanding_ = true;
-    inventory_.SendRequest(*obsolete_copy->first,
-                           MakeSnapshotRequest(pb::SetSnapshotRequest::DELETE, obsolete_copy->second),
-                           scope_.Bind([this](const absl::Status& status) {
-                             has_deletion_failed_ = !status.ok();
-                             RecordResult(status);
-                           }));
-    return true;
+  DeleteObsoleteCopies(planner);
+  std::vector<BackfillPlan> plans = planner.plans();
+  if (plans.empty()) {
+    failure_count_ = base_count_ = 0;
+    error_ = absl::OkStatus();
   }
+  std::erase_if(plans, [this](const BackfillPlan& plan) {
+    return (context_.replicas.Find(plan.target_id)->mask() & inventory_.GetBusyMask()) != 0;
+  });
   if (plans.empty()) return false;
   // Failures rotate through the sources and targets.
   const BackfillPlan& plan = plans[failure_count_ % plans.size()];
@@ -76,7 +77,7 @@ bool Backfiller::StartStep() {
 void Backfiller::CutBase() {
   CountRareBranch("snapshot.base_cut");
   ++base_count_;
-  is_request_outstanding_ = true;
+  is_cutting_base_ = true;
   pb::SnapshotDescription description;
   description.set_is_backfill_base(true);
   cutter_.CreateSnapshot(std::move(description),
@@ -86,7 +87,7 @@ void Backfiller::CutBase() {
 }
 
 void Backfiller::RecordResult(const absl::Status& status) {
-  is_request_outstanding_ = false;
+  is_cutting_base_ = false;
   context_.clock.WakeNow();
   error_ = status;
   if (status.ok()) return;

@@ -13,7 +13,7 @@ class Backfiller {
 
   void Advance();
 
-  bool HasWork() const { return planned_state_ != GetState(); }
+  bool HasWork() const { return planned_state_ != GetState() || inventory_.GetBusyMask() != 0; }
   // Of the last step, until one succeeds.
   const absl::Status& error() const { return error_; }
 
@@ -22,8 +22,9 @@ class Backfiller {
   using State = std::tuple<uint64_t, uint64_t, ReplicaMask, ReplicaMask, ReplicaMask, bool>;
 
   State GetState() const;
-  // Returns false if there is nothing to do.
+  // Returns false if nothing can start before the state changes.
   bool StartStep();
+  void DeleteObsoleteCopies(const BackfillPlanner& planner);
   void CutBase();
   void RecordResult(const absl::Status& status);
 
@@ -32,10 +33,9 @@ class Backfiller {
   SnapshotCutter& cutter_;
   std::optional<State> planned_state_;  // Set while that state needs no step.
   std::optional<Backfill> backfill_;
-  bool is_request_outstanding_ = false;
+  bool is_cutting_base_ = false;
   int failure_count_ = 0;  // Since the last progress of a backfill.
   int base_count_ = 0;     // The bases cut since then.
-  bool has_deletion_failed_ = false;
   MonotonicTime retry_time_;
   absl::Status error_;
   CallbackScope scope_;

@@ -84,6 +84,11 @@ ReplicaMask SnapshotInventory::GetListedMask() const {
   });
 }
 
+ReplicaMask SnapshotInventory::GetBusyMask() const {
+  return context_.replicas.GetMask(
+      [this](const Replica& replica) { return entries_[replica.slot_index].outstanding_change_count > 0; });
+}
+
 bool SnapshotInventory::AreAllListed() const {
   return context_.replicas.GetMask([](const Replica& replica) {
     return !replica.IsUsable() && replica.CanRejoin() && !replica.HasLostData();
@@ -127,17 +132,21 @@ void SnapshotInventory::RecordDamage(const Replica& replica, const std::vector<B
 
 void SnapshotInventory::SendRequest(Replica& replica, const pb::SetSnapshotRequest& request,
                                     StatusCallback callback) {
+  const int change_count = request.action() == pb::SetSnapshotRequest::LIST ? 0 : 1;
+  entries_[replica.slot_index].outstanding_change_count += change_count;
+  auto handle_reply = [=, this, &replica, callback = std::move(callback)](const FrameHeader&,
+                                                                          const Frame& reply) mutable {
+    entries_[replica.slot_index].outstanding_change_count -= change_count;
+    absl::Status status = GetSnapshotReplyStatus(replica.location().server(), reply);
+    pb::SnapshotList list;
+    if (status.ok() && !ParseMessage(reply.payload, list))
+      status = absl::InternalError("the reply is not a SnapshotList");
+    if (status.ok()) RecordList(replica, std::move(list));
+    context_.clock.WakeNow();
+    callback(std::move(status));
+  };
   replica.link.Send({.type = FrameType::kSetSnapshot}, SerializeMessage(request),
-                    scope_.Bind([this, &replica, callback = std::move(callback)](const FrameHeader&,
-                                                                                 const Frame& reply) mutable {
-                      absl::Status status = GetSnapshotReplyStatus(replica.location().server(), reply);
-                      pb::SnapshotList list;
-                      if (status.ok() && !ParseMessage(reply.payload, list))
-                        status = absl::InternalError("the reply is not a SnapshotList");
-                      if (status.ok()) RecordList(replica, std::move(list));
-                      context_.clock.WakeNow();
-                      callback(std::move(status));
-                    }));
+                    scope_.Bind(std::move(handle_reply)));
 }
 
 }  // namespace sidewinder

@@ -49,6 +49,8 @@ class SnapshotInventory {
 
   // The usable replicas whose servers support snapshots.
   ReplicaMask GetListedMask() const;
+  // The replicas with an unanswered request that changes a copy. Their lists are about to change.
+  ReplicaMask GetBusyMask() const;
   // True unless a replica that may return could have further snapshots.
   bool AreAllListed() const;
   // The last list of a replica, even of an ended stream.
@@ -73,6 +75,7 @@ class SnapshotInventory {
     pb::SnapshotList list;
     MonotonicTime refresh_time;
     bool is_refreshing = false;
+    int outstanding_change_count = 0;
   };
 
   void RecordList(const Replica& replica, pb::SnapshotList list);

@@ -336,5 +336,74 @@ TEST_F(ThreeReplicaSnapshotScenario, EachReplicaGetsTheSnapshotsThatItMissed) {
   ExpectCompleteCopies();
 }
 
+TEST_F(ThreeReplicaSnapshotScenario, FrozenTargetOfIdleVolumeBlocksNoOtherBackfill) {
+  SimulatedServer& server2 = world_.servers()[2];
+  server1_.Crash();
+  server2.Crash();
+  WriteMebibytes(0, 16);
+  const SnapshotId snapshot_id = CreateSnapshot(1);
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, 16 * kMiB}));
+  server1_.Start();
+  server2.Start();
+  WaitUntilSettled();
+  world_.controller().Crash();
+  const auto is_filling = [](const SimulatedServer& server) {
+    return std::ranges::count(server.ListReplicas().replicas(0).snapshots(), pb::SnapshotCopy::FILLING,
+                              &pb::SnapshotCopy::state) > 0;
+  };
+  ASSERT_TRUE(world_.WaitUntil([&] { return is_filling(server1_) || is_filling(server2); }));
+  ASSERT_EQ(tracker_.ListHolders(snapshot_id).size(), 1);
+  (is_filling(server1_) ? server1_ : server2).SetFault(FreezeFault{OperationFilter::kWrites});
+  EXPECT_TRUE(world_.WaitUntil([&] { return tracker_.ListHolders(snapshot_id).size() == 2; }, 120s));
+}
+
+class ManyVolumeSnapshotScenario : public SnapshotScenario {
+ protected:
+  ManyVolumeSnapshotScenario()
+      : SnapshotScenario({.server_count = 5,
+                          .disks_per_server = 2,
+                          .host_count = 4,
+                          .volume_count = 40,
+                          .has_common_server = true,
+                          .medium = {.size = 8 * kGiB}}) {}
+};
+
+// The world checks the 2 s, the 20% and each ejection.
+TEST_F(ManyVolumeSnapshotScenario, FreezeEjectsOnlyItsServerWhileSnapshotsComeAndGo) {
+  std::deque<Workload> workloads;
+  std::deque<SnapshotTracker> trackers;
+  for (Guest& guest : world_.guests()) {
+    workloads.emplace_back(world_.scheduler(), guest,
+                           WorkloadConfig{.mean_interval = 100ms, .unaligned_fraction = 0.2});
+    trackers.emplace_back(world_, guest.volume_id());
+  }
+  for (int round = 0; round < 24; ++round) {
+    if (round == 12) server0_.SetFault(FreezeFault{});
+    if (round == 20) server0_.ClearFaults();
+    for (SnapshotTracker& tracker : trackers) {
+      if (tracker.ListSnapshots().size() >= 10) tracker.DeleteSnapshot(tracker.ListSnapshots().front());
+      tracker.StartSnapshot();
+      world_.RunFor(500ms / trackers.size());
+    }
+  }
+  EXPECT_THAT(ListEjections(), testing::AllOf(testing::SizeIs(trackers.size()),
+                                              testing::Each(testing::StartsWith("server0"))));
+  const MonotonicTime start_time = world_.scheduler().GetTime();
+  for (SnapshotTracker& tracker : trackers) {
+    EXPECT_TRUE(world_.WaitUntil(
+        [&] {
+          world_.RunFor(100ms);
+          tracker.RepeatDeletions();
+          return tracker.AreCopiesComplete();
+        },
+        300s));
+  }
+  Duration max_latency{};
+  for (Guest& guest : world_.guests()) max_latency = std::max(max_latency, guest.statistics().max_latency);
+  fmt::print("MEASURE max_latency={}ms heal={}s\n", max_latency / 1ms,
+             (world_.scheduler().GetTime() - start_time) / 1s);
+  trackers.back().CheckCopies();
+}
+
 }  // namespace
 }  // namespace sidewinder
