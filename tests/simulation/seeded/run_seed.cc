@@ -274,6 +274,8 @@ SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_k
   for (SnapshotWorkload& workload : snapshots) {
     workload.CheckSnapshots();
     wait_for_recovery();
+    workload.ScrubAndDeleteSnapshots();
+    wait_for_recovery();
   }
   snapshots.clear();
   faults.scratch_volume().CheckAndDelete();

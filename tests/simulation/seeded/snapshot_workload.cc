@@ -3,8 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
+#include "tests/simulation/world/final_checks.h"
 
 namespace sidewinder {
+namespace {
+
+constexpr Duration kSnapshotWorkTimeout = 900s;
+
+}  // namespace
 
 SnapshotWorkload::SnapshotWorkload(World& world, VolumeId volume_id)
     : world_(world),
@@ -77,7 +83,6 @@ void SnapshotWorkload::InjectRevertFault() {
 // The slowest disks take minutes to copy the largest snapshots, so the short timeout applies to progress.
 bool SnapshotWorkload::WaitUntilBackfilled() {
   constexpr Duration kProgressTimeout = 120s;
-  constexpr Duration kBackfillTimeout = 900s;
   std::string last_copies;
   MonotonicTime progress_time = loop_.GetTime();
   const auto is_complete = [&] { return world_.IsSettled(volume_id_) && tracker_.AreCopiesComplete(); };
@@ -87,7 +92,7 @@ bool SnapshotWorkload::WaitUntilBackfilled() {
       progress_time = loop_.GetTime();
     return is_complete() || loop_.GetTime() - progress_time > kProgressTimeout;
   };
-  return world_.WaitUntil(has_ended, kBackfillTimeout) && is_complete();
+  return world_.WaitUntil(has_ended, kSnapshotWorkTimeout) && is_complete();
 }
 
 void SnapshotWorkload::CheckSnapshots() {
@@ -112,6 +117,42 @@ void SnapshotWorkload::CheckSnapshots() {
   tracker_.RevertVolume(snapshot_id, [this] { InjectRevertFault(); });
   world_.WaitUntil([this] { return active_fault_count_ == 0; });
   tracker_.CheckCopies();
+}
+
+void SnapshotWorkload::ScrubSnapshots() {
+  const auto status = std::make_shared<absl::Status>(absl::UnknownError("no scrub has ended"));
+  const auto is_scrubbed = [&] {
+    if (!status->ok() && status.use_count() == 1)
+      StartCheckedScrub(world_, volume_id_, [status](absl::Status result) { *status = std::move(result); });
+    return status->ok();
+  };
+  if (!world_.WaitUntil(is_scrubbed, kSnapshotWorkTimeout))
+    world_.ReportViolation(
+        fmt::format("snapshots not healed: the scrub of vol{} gave {}", volume_id_, status->ToString()));
+}
+
+bool SnapshotWorkload::HasLayers() {
+  return std::ranges::any_of(
+      world_.GetVolumeRecord(volume_id_).layout().replicas(), [this](const auto& replica) {
+        const pb::ServerReport report = world_.FindServer(replica.server()).GetReport();
+        return std::ranges::any_of(report.disks(), [&](const pb::DiskReport& disk) {
+          return std::ranges::count(disk.snapshots().replica_ids(),
+                                    static_cast<uint32_t>(replica.replica_id())) > 0;
+        });
+      });
+}
+
+void SnapshotWorkload::ScrubAndDeleteSnapshots() {
+  if (world_.IsSettled(volume_id_)) ScrubSnapshots();
+  for (const SnapshotId snapshot_id : tracker_.ListSnapshots()) tracker_.DeleteSnapshot(snapshot_id);
+  // A merge waits for unreadable sectors.
+  const auto is_merged = [&] {
+    world_.RunFor(200ms);
+    return !world_.IsSettled(volume_id_) ||
+           (world_.corruption().HasCorruptDisk() ? tracker_.AreCopiesComplete() : !HasLayers());
+  };
+  if (!world_.WaitUntil(is_merged, kSnapshotWorkTimeout))
+    world_.ReportViolation(fmt::format("not deleted: layers of vol{} remain", volume_id_));
 }
 
 }  // namespace sidewinder

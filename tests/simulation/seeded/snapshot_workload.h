@@ -15,6 +15,8 @@ class SnapshotWorkload {
   // Requires that faults and guests have stopped. Waits for the backfills, checks every copy, and may revert
   // the volume under further faults, after which it has to heal again.
   void CheckSnapshots();
+  // Compares the copies, deletes them, and waits until each replica is one layer again.
+  void ScrubAndDeleteSnapshots();
 
  private:
   void RunPeriodically();
@@ -22,6 +24,8 @@ class SnapshotWorkload {
   bool HasRoom();
   bool WaitUntilBackfilled();
   void InjectRevertFault();
+  void ScrubSnapshots();
+  bool HasLayers();
 
   World& world_;
   const VolumeId volume_id_;
