@@ -10,7 +10,7 @@ namespace {
 // Bytes of memory, with the unused space of their containers.
 constexpr uint64_t kEntrySlotSize = sizeof(std::pair<uint16_t, BlockEntry>) + 1;
 constexpr uint64_t kOverrideSize = 112;
-constexpr uint64_t kGroupSize = 192;
+constexpr uint64_t kGroupSize = 224;
 // Groups become due at multiples of this many log blocks, and then share a flush and the version table's
 // writes.
 constexpr uint64_t kDeadlineAlignment = 8;
@@ -71,8 +71,14 @@ void ChecksumChanges::StoreEntries(uint64_t first_block, size_t block_count,
   ForEachPart({first_block, block_count}, kBlocksPerSweepGroup, [&](ByteRange blocks) {
     Group& group = GetOrCreateGroup(blocks.offset / kBlocksPerSweepGroup, cursor);
     entry_capacity_ -= group.entries.capacity();
-    for (uint64_t block = blocks.offset; block < blocks.end(); ++block)
-      group.entries[block % kBlocksPerSweepGroup] = entries[entries.size() == 1 ? 0 : block - first_block];
+    for (uint64_t block = blocks.offset; block < blocks.end(); ++block) {
+      const BlockEntry entry = entries[entries.size() == 1 ? 0 : block - first_block];
+      if (is_loading_) {
+        group.loaded_entries.emplace_back(block % kBlocksPerSweepGroup, entry);
+      } else {
+        group.entries[block % kBlocksPerSweepGroup] = entry;
+      }
+    }
     entry_capacity_ += group.entries.capacity();
     const uint64_t new_pages = GetRangeMask(blocks, kBlocksPerBlockPage) & ~group.page_mask;
     changed_page_count_ += std::popcount(new_pages);
@@ -83,6 +89,7 @@ void ChecksumChanges::StoreEntries(uint64_t first_block, size_t block_count,
 }
 
 void ChecksumChanges::LoadRun(const LogRun& run, uint64_t cursor) {
+  is_loading_ = true;
   if (run.kind == LogRunKind::kVisitedGroup) {
     const uint64_t first_block = run.words.front() * kBlocksPerSweepGroup;
     overrides_.erase(overrides_.lower_bound(first_block),
@@ -96,6 +103,16 @@ void ChecksumChanges::LoadRun(const LogRun& run, uint64_t cursor) {
   const std::span entries(reinterpret_cast<const BlockEntry*>(run.words.data()),
                           run.words.size() / kWordsPerBlockEntry);
   StoreEntries(run.first_word / kWordsPerBlockEntry, entries.size(), entries, cursor);
+}
+
+void ChecksumChanges::FinishLoading() {
+  is_loading_ = false;
+  for (auto& [group_index, group] : groups_) {
+    group.entries.reserve(std::min<size_t>(group.loaded_entries.size(), kBlocksPerSweepGroup));
+    for (const auto& [index, entry] : std::exchange(group.loaded_entries, {})) group.entries[index] = entry;
+    if (group.entries.size() < group.entries.capacity() / 4) group.entries.rehash(0);
+    entry_capacity_ += group.entries.capacity();
+  }
 }
 
 // Formats 2 to 4 log every change by sector, and write parts of blocks in place at any time.

@@ -47,8 +47,9 @@ class ChecksumChanges {
 
   ChecksumChanges(const ChecksumContext& context, ChecksumLog& log) : context_(context), log_(log) {}
 
-  // Applies a run that a mount has read from the log.
+  // Applies a run that a mount has read from the log. The last call must be followed by FinishLoading.
   void LoadRun(const LogRun& run, uint64_t cursor);
+  void FinishLoading();
 
   // These end the overrides of their blocks. `changes` are sorted.
   void SetChanges(std::span<const BlockChange> changes);
@@ -98,6 +99,8 @@ class ChecksumChanges {
   struct Group {
     Entries entries;
     Entries visited_entries;    // The older ones, which the sweep is writing to their pages.
+    // Replaces `entries` during a mount, since hash tables fill several times faster one after another.
+    std::vector<std::pair<uint16_t, BlockEntry>> loaded_entries;
     uint64_t page_mask = 0;     // Of `entries`.
     uint64_t first_cursor = 0;  // The log has no needed run of the group before it.
     uint64_t deadline = 0;
@@ -119,6 +122,7 @@ class ChecksumChanges {
   absl::btree_multiset<uint64_t> first_cursors_;  // Of all groups.
   uint64_t entry_capacity_ = 0;                   // Of all hash tables in `groups_`.
   size_t changed_page_count_ = 0;
+  bool is_loading_ = false;
   uint64_t visit_log_size_ = 0;  // The bytes that FinishVisit has appended.
 };
 

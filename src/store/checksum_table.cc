@@ -26,6 +26,7 @@ void ChecksumTable::LoadLog(const ChecksumLogPosition& position, absl::AnyInvoca
   log_.LoadRuns(
       position, [this](const LogRun& run, uint64_t cursor) { changes_.LoadRun(run, cursor); },
       [this, callback = std::move(callback)](bool is_complete) mutable {
+        changes_.FinishLoading();
         log_.TruncateBlocks(changes_.GetFirstCursor());
         if (log_.has_damaged_copy() || log_.position().first_block < log_.position().small_log_end_block)
           changes_.ExpediteAllGroups();
