@@ -41,6 +41,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Writing overwrites once](write-once.md)
 - [Admitting writes while a checkpoint is slow](store-admission.md)
 - [Split blocks, block markers and the pace of checksum passes](split-blocks.md)
+- [Disk format 5: block entries, the sweep and the conversion](format-5.md)
 - [Granularity of the write intent](intent-granularity.md)
 - [Metering background traffic](background-limit.md)
 - [Resync admission and the resync storm](resync-admission.md)

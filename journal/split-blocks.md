@@ -76,7 +76,7 @@ a healthy replica was ejected, against 0.81 s in bb4060c. Held blocks had filled
 | That, and a checkpoint's progress does not fall when it releases newer blocks | 1.23 | 1.30 | 2.12 | 4.75 | 4.46 |
 
 The kept change lets a full cache grow by a quarter instead of an eighth, and changes nothing on a fast disk. The figures vary by tenths of a second with the length of the run.
-Two cases remain open. No lending affects the disk of 1 GiB, so its journal is the likely limit; bb4060c waited 1.79 s there, and a disk of 2 GiB waits 1.25 s.
+Two cases remained open until [format 5](format-5.md#misaligned-writes-on-a-slow-disk). No lending affects the disk of 1 GiB, so its journal is the likely limit; bb4060c waited 1.79 s there, and a disk of 2 GiB waits 1.25 s.
 Allowing four operations of write-back per outstanding write, instead of two, is untested under overload.
 
 ## Block markers

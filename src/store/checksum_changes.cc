@@ -84,6 +84,7 @@ void ChecksumChanges::StoreEntries(uint64_t first_block, size_t block_count,
     changed_page_count_ += std::popcount(new_pages);
     group.page_mask |= new_pages;
   });
+  if (!is_loading_) on_entries_set_({first_block, block_count});
   if (overrides_.empty()) return;
   overrides_.erase(overrides_.lower_bound(first_block), overrides_.lower_bound(first_block + block_count));
 }

@@ -47,6 +47,9 @@ class ChecksumChanges {
 
   ChecksumChanges(const ChecksumContext& context, ChecksumLog& log) : context_(context), log_(log) {}
 
+  // `handler` gets each range of block indexes whose entries have just changed, except during a mount's load.
+  void SetEntryHandler(absl::AnyInvocable<void(ByteRange)> handler) { on_entries_set_ = std::move(handler); }
+
   // Applies a run that a mount has read from the log. The last call must be followed by FinishLoading.
   void LoadRun(const LogRun& run, uint64_t cursor);
   void FinishLoading();
@@ -98,7 +101,7 @@ class ChecksumChanges {
   using Entries = absl::flat_hash_map<uint16_t, BlockEntry>;  // By the block's index in its group.
   struct Group {
     Entries entries;
-    Entries visited_entries;    // The older ones, which the sweep is writing to their pages.
+    Entries visited_entries;  // The older ones, which the sweep is writing to their pages.
     // Replaces `entries` during a mount, since hash tables fill several times faster one after another.
     std::vector<std::pair<uint16_t, BlockEntry>> loaded_entries;
     uint64_t page_mask = 0;     // Of `entries`.
@@ -116,6 +119,7 @@ class ChecksumChanges {
 
   const ChecksumContext& context_;
   ChecksumLog& log_;
+  absl::AnyInvocable<void(ByteRange)> on_entries_set_;
   absl::flat_hash_map<uint64_t, Group> groups_;  // By index.
   Overrides overrides_;
   absl::btree_set<std::pair<uint64_t, uint64_t>> queue_;

@@ -1,7 +1,12 @@
 #include "store/checksum_page_cache.h"
 
+#include "store/ranges.h"
+
 namespace sidewinder {
 namespace {
+
+// A page takes a copy of its changes after this many lookups, which a cold read is far from.
+constexpr uint32_t kMaxChangeLookupCount = kBlocksPerBlockPage / 8;
 
 uint8_t GetQuarterMask(const StoredPage& stored_page) {
   return stored_page.is_sector_page ? 1 << stored_page.slot % kSectorPagesPerBlockPage
@@ -9,6 +14,35 @@ uint8_t GetQuarterMask(const StoredPage& stored_page) {
 }
 
 }  // namespace
+
+ChecksumPageCache::ChecksumPageCache(const ChecksumContext& context, ChecksumChanges& changes,
+                                     const PageVersionTable& versions)
+    : context_(context), changes_(changes), versions_(versions) {
+  changes.SetEntryHandler([this](ByteRange blocks) {
+    ForEachPart(blocks, kBlocksPerBlockPage, [this](ByteRange page_blocks) {
+      const auto page = pages_.find(page_blocks.offset / kBlocksPerBlockPage);
+      if (page != pages_.end() && page->second->includes_changes) CopyChanges(*page->second, page_blocks);
+    });
+  });
+}
+
+void ChecksumPageCache::CopyChanges(Page& page, ByteRange blocks) const {
+  const std::span<BlockEntry> entries = page.GetEntries();
+  for (uint64_t block = blocks.offset; block < blocks.end(); ++block) {
+    if (const BlockEntry entry = changes_.FindEntry(block); entry.IsKnown())
+      entries[block % kBlocksPerBlockPage] = entry;
+  }
+}
+
+bool ChecksumPageCache::PrepareLookups(uint64_t page_index, size_t block_count) {
+  Page& page = *pages_.at(page_index);
+  if (page.includes_changes || !changes_.MayHaveChanges(page_index)) return true;
+  page.lookup_count += block_count;
+  if (page.lookup_count <= kMaxChangeLookupCount) return false;
+  CopyChanges(page, {page_index * kBlocksPerBlockPage, kBlocksPerBlockPage});
+  page.includes_changes = true;
+  return true;
+}
 
 std::optional<StoredPage> ChecksumPageCache::FindStoredPage(uint64_t block) const {
   if (block / kBlocksPerBlockPage >= converted_page_count_)
@@ -187,7 +221,7 @@ BlockEntry ChecksumPageCache::FindEntry(uint64_t block) const {
 }
 
 bool ChecksumPageCache::HasChecksums(uint64_t block) const {
-  if (changes_.FindEntry(block).IsKnown() || FindEntry(block).IsKnown()) return true;
+  if (FindEntry(block).IsKnown() || changes_.FindEntry(block).IsKnown()) return true;
   const SectorOverride* sector_override = changes_.FindOverride(block);
   return sector_override != nullptr && !HasUnknownChecksum(sector_override->checksums);
 }
@@ -212,7 +246,8 @@ void ChecksumPageCache::CombineOverrides(uint64_t first_block, uint64_t end_bloc
 void ChecksumPageCache::ApplyChanges(std::span<const BlockChange> changes) {
   for (const BlockChange& change : changes) {
     const auto page = pages_.find(change.block / kBlocksPerBlockPage);
-    if (page != pages_.end()) page->second->GetEntries()[change.block % kBlocksPerBlockPage] = change.entry;
+    if (page != pages_.end() && !page->second->includes_changes)
+      page->second->GetEntries()[change.block % kBlocksPerBlockPage] = change.entry;
   }
 }
 

@@ -14,8 +14,7 @@ namespace sidewinder {
 class ChecksumPageCache {
  public:
   ChecksumPageCache(const ChecksumContext& context, ChecksumChanges& changes,
-                    const PageVersionTable& versions)
-      : context_(context), changes_(changes), versions_(versions) {}
+                    const PageVersionTable& versions);
 
   // `handler` runs when a reload has added changes.
   void SetRepairHandler(Task handler) { on_repaired_ = std::move(handler); }
@@ -56,6 +55,9 @@ class ChecksumPageCache {
   // The cached entries of a page, or none.
   std::span<const BlockEntry> FindEntries(uint64_t page_index) const;
   BlockEntry FindEntry(uint64_t block) const;
+  // Call before `block_count` lookups in a pinned page. Returns true if its cached entries include the
+  // changes.
+  bool PrepareLookups(uint64_t page_index, size_t block_count);
   bool HasChecksums(uint64_t block) const;  // True if its verification needs no load.
   // Must precede the drop of `changes`, which are sorted.
   void ApplyChanges(std::span<const BlockChange> changes);
@@ -70,6 +72,8 @@ class ChecksumPageCache {
     uint64_t index = 0;
     uint32_t pin_count = 0;
     uint8_t loaded_quarters = 0;  // One bit for each.
+    bool includes_changes = false;
+    uint32_t lookup_count = 0;  // Of changes, while it does not.
     Buffer bytes;  // Empty while no entry is known, so that the page can adopt the buffer of its read.
 
     std::span<BlockEntry> GetEntries() {
@@ -79,6 +83,7 @@ class ChecksumPageCache {
   };
   using PageIterator = std::list<Page>::iterator;
 
+  void CopyChanges(Page& page, ByteRange blocks) const;
   // `bytes` are decoded, and may be kept.
   void MergeEntries(const StoredPage& stored_page, const Buffer& bytes, bool is_complete);
   void RepairStoredPage(const StoredPage& stored_page, PageVersion min_version, const Buffer& bytes);

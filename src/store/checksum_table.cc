@@ -200,8 +200,8 @@ void ChecksumTable::VerifySectors(ByteRange range, std::span<uint8_t> data, Mark
   const bool has_overrides = !changes_.SelectOverrides(blocks.offset, blocks.end()).empty();
   ForEachPart(blocks, kBlocksPerBlockPage, [&](ByteRange page_blocks) {
     const uint64_t page_index = page_blocks.offset / kBlocksPerBlockPage;
+    const bool may_have_changes = !pages_.PrepareLookups(page_index, page_blocks.length);
     const std::span<const BlockEntry> cached_entries = pages_.FindEntries(page_index);
-    const bool may_have_changes = changes_.MayHaveChanges(page_index);
     for (uint64_t block = page_blocks.offset; block < page_blocks.end(); ++block) {
       BlockEntry entry = may_have_changes ? changes_.FindEntry(block) : BlockEntry{};
       if (!entry.IsKnown() && !cached_entries.empty()) entry = cached_entries[block % kBlocksPerBlockPage];
