@@ -24,9 +24,8 @@ class AdminClient {
   static absl::StatusOr<AdminClient> Open(const std::filesystem::path& config_path);
 
   // Gives a request without a `request_id` one, which all of its attempts share.
-  template <typename Request, typename Response>
-  absl::StatusOr<Response> Call(grpc::Status (AdminStub::*method)(grpc::ClientContext*, const Request&,
-                                                                  Response*),
+  template <typename Stub, typename Request, typename Response>
+  absl::StatusOr<Response> Call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
                                 std::type_identity_t<Request> request, Duration timeout = kAdminTimeout) {
     if constexpr (requires { request.request_id(); }) {
       if (request.request_id() == 0) request.set_request_id(GenerateRequestId());
@@ -36,7 +35,7 @@ class AdminClient {
     absl::Status status =
         controllers_->RunAttempts(timeout, [&](const auto& channel, grpc::ClientContext& context) {
           ++attempt_count;
-          return (AdminStub(channel).*method)(&context, request, &response);
+          return (Stub(channel).*method)(&context, request, &response);
         });
     if (status.ok()) return response;
     if constexpr (requires {

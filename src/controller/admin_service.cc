@@ -1,5 +1,5 @@
+#include "controller/admin_call.h"
 #include "controller/fleet_view.h"
-#include "controller/grpc_services.h"
 #include "controller/operations/access_operations.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/cluster_identity.h"
@@ -26,21 +26,9 @@ absl::StatusOr<admin::Volume> CreateBoundVolume(const ControllerContext& context
   return volume;
 }
 
-// Defines the handler of one method. `expression` sees `context` and `request`, and runs only for the
-// roles that RequireApiRole admits.
-#define SW_ADMIN_METHOD(Method, Request, Reply, expression)                                                  \
-  grpc::Status Method(grpc::ServerContext* call, const admin::Request* input, admin::Reply* reply)           \
-      override {                                                                                             \
-    return HandleCall(#Method, *call, *input, reply,                                                         \
-                      [](const ControllerContext& context, [[maybe_unused]] const admin::Request& request) { \
-                        return expression;                                                                   \
-                      });                                                                                    \
-  }
-
 class AdminService final : public admin::AdminService::Service {
  public:
-  explicit AdminService(Controller& controller)
-      : context_(controller.context()), session_(controller.session()) {}
+  explicit AdminService(Controller& controller) : controller_(controller) {}
 
   SW_ADMIN_METHOD(CreateVolume, CreateVolumeRequest, Volume, CreateBoundVolume(context, request))
   SW_ADMIN_METHOD(AttachVolume, AttachVolumeRequest, Volume, sidewinder::AttachVolume(context, request))
@@ -102,23 +90,8 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(ConfirmEtcd, Empty, Empty, sidewinder::ConfirmEtcd(context))
 
  private:
-  template <typename Request, typename Reply, typename Operation>
-  grpc::Status HandleCall(std::string_view method, const grpc::ServerContext& call, const Request& request,
-                          Reply* reply, Operation run) {
-    absl::Status status = context_.access.RefreshRevocationList();
-    status.Update(RequireApiRole(call, method));
-    status.Update(session_.CheckNodeAccess());  // It would report running nodes as down.
-    if (!status.ok()) return ToGrpcStatus(status);
-    ControllerContext context = context_;
-    context.actor = GetPeerIdentity(call).value_or(Identity{"anonymous"}).name;
-    return FinishCall(run(context, request), reply);
-  }
-
-  const ControllerContext& context_;
-  const ControllerSession& session_;
+  Controller& controller_;
 };
-
-#undef SW_ADMIN_METHOD
 
 }  // namespace
 

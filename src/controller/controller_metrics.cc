@@ -1,6 +1,7 @@
 #include "controller/controller_metrics.h"
 
 #include "absl/strings/ascii.h"
+#include "policy/snapshot_health.h"
 
 namespace sidewinder {
 namespace {
@@ -78,6 +79,35 @@ void WriteFleetMetrics(const FleetView& view, MetricsWriter& writer) {
                     server.state() != admin::Server::DOWN, labels);
     writer.AddGauge("sidewinder_cluster_server_replicas", "Replicas placed on the server.",
                     server.replica_count(), labels);
+  }
+}
+
+void WriteSnapshotMetrics(const FleetCache& cache, MetricsWriter& writer) {
+  constexpr size_t kMaxSeriesCount = 1000;
+  const FleetSnapshot fleet = cache.TakeSnapshot();
+  std::vector<std::pair<const pb::VolumeRecord*, const pb::SnapshotRecord*>> snapshots;
+  uint32_t degraded_count = 0;
+  double allocated_bytes = 0;
+  for (const SharedVolume& volume : fleet.volumes) {
+    degraded_count += CountDegradedSnapshots(*volume, fleet.topology);
+    for (const pb::SnapshotRecord& snapshot : volume->catalog().snapshots()) {
+      if (!IsSnapshotVisible(snapshot)) continue;
+      snapshots.emplace_back(volume.get(), &snapshot);
+      allocated_bytes += snapshot.allocated_bytes();
+    }
+  }
+  if (snapshots.empty()) return;
+  WriteStateCounts(writer, "snapshots",
+                   {{"ready", snapshots.size() - degraded_count}, {"degraded", degraded_count}});
+  writer.AddGauge("sidewinder_cluster_snapshot_bytes", "Space of one copy of every snapshot.",
+                  allocated_bytes);
+  const auto end = snapshots.begin() + std::min(snapshots.size(), kMaxSeriesCount);
+  std::ranges::partial_sort(snapshots, end, std::greater(),
+                            [](const auto& entry) { return entry.second->allocated_bytes(); });
+  for (const auto& [volume, snapshot] : std::span(snapshots.begin(), end)) {
+    writer.AddGauge("sidewinder_snapshot_allocated_bytes",
+                    "Space of one copy, for the 1,000 largest snapshots.", snapshot->allocated_bytes(),
+                    {{"volume", volume->layout().name()}, {"snapshot", snapshot->name()}});
   }
 }
 

@@ -7,5 +7,7 @@ namespace sidewinder {
 
 // Writes the fleet's totals, and a few series per server. No label names a volume or a host.
 void WriteFleetMetrics(const FleetView& view, MetricsWriter& writer);
+// Writes nothing for a cluster without snapshots.
+void WriteSnapshotMetrics(const FleetCache& cache, MetricsWriter& writer);
 
 }  // namespace sidewinder

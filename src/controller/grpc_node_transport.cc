@@ -30,6 +30,12 @@ grpc::Status InvokeMethod(const std::shared_ptr<grpc::Channel>& channel, grpc::C
       return call_stub(&pb::HostService::Stub::RemoveAssignment);
     case NodeMethod::kScrubAttachment:
       return call_stub(&pb::HostService::Stub::ScrubAttachment);
+    case NodeMethod::kCreateSnapshot:
+      return call_stub(&pb::HostService::Stub::CreateSnapshot);
+    case NodeMethod::kRevertAttachment:
+      return call_stub(&pb::HostService::Stub::RevertAttachment);
+    case NodeMethod::kDeleteSnapshot:
+      return call_stub(&pb::ServerService::Stub::DeleteSnapshot);
     case NodeMethod::kGetServerReport:
       return call_stub(&pb::ServerService::Stub::GetServerReport);
     case NodeMethod::kListReplicas:

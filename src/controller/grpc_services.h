@@ -7,9 +7,11 @@
 
 namespace sidewinder {
 
-// The services of proto/admin.proto and proto/node.proto. The arguments must outlive them.
+// The services of proto/admin.proto, proto/node.proto and proto/snapshot_admin.proto. The arguments must
+// outlive them.
 std::unique_ptr<grpc::Service> CreateAdminService(Controller& controller);
 std::unique_ptr<grpc::Service> CreateNodeService(Controller& controller);
+std::unique_ptr<grpc::Service> CreateSnapshotService(Controller& controller);
 
 template <typename Reply>
 grpc::Status FinishCall(absl::StatusOr<Reply> result, Reply* reply) {

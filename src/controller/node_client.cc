@@ -143,6 +143,23 @@ absl::StatusOr<pb::ScrubAttachmentReply> NodeClient::ScrubAttachment(
                                             kBulkTimeout);
 }
 
+absl::StatusOr<pb::CreateSnapshotReply> NodeClient::CreateSnapshot(const std::string& host,
+                                                                   const pb::CreateSnapshotRequest& request,
+                                                                   Duration timeout) {
+  return CallNode<pb::CreateSnapshotReply>({host, Role::kHost}, NodeMethod::kCreateSnapshot, request,
+                                           timeout);
+}
+
+absl::Status NodeClient::RevertAttachment(const std::string& host, const pb::VolumeLayout& layout,
+                                          Duration timeout) {
+  pb::RevertAttachmentRequest request;
+  request.set_volume_id(layout.volume_id());
+  request.set_snapshot_id(layout.revert_snapshot_id());
+  return CallNode<pb::RevertAttachmentReply>({host, Role::kHost}, NodeMethod::kRevertAttachment, request,
+                                             timeout)
+      .status();
+}
+
 absl::StatusOr<pb::ServerReport> NodeClient::GetServerReport(const std::string& server,
                                                              const pb::GetServerReportRequest& request) {
   return CallNode<pb::ServerReport>({server, Role::kServer}, NodeMethod::kGetServerReport, request,
@@ -161,6 +178,20 @@ absl::StatusOr<ServerInventory> NodeClient::ListReplicas(const std::string& serv
     return absl::AbortedError(fmt::format("server {} mounted a disk while listing its replicas", server));
   }
   return inventory;
+}
+
+absl::StatusOr<pb::StoredReplica> NodeClient::GetStoredReplica(VolumeId volume_id,
+                                                               const pb::ReplicaLocation& replica) {
+  pb::ListReplicasRequest request;
+  request.add_volume_ids(volume_id);
+  SW_ASSIGN_OR_RETURN(const pb::ListReplicasReply reply,
+                      CallNode<pb::ListReplicasReply>({replica.server(), Role::kServer},
+                                                      NodeMethod::kListReplicas, request, kQueryTimeout));
+  for (const pb::StoredReplica& stored : reply.replicas()) {
+    if (stored.replica_id() == replica.replica_id() && stored.volume_id() == volume_id) return stored;
+  }
+  return absl::NotFoundError(
+      fmt::format("server {} does not list replica_id={:016x}", replica.server(), replica.replica_id()));
 }
 
 pb::ReplicaRequest NodeClient::MakeLabelledRequest(const pb::VolumeLayout& layout,
@@ -185,6 +216,25 @@ absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb:
   if (const SharedVolume volume = cache_.FindVolumeById(layout.volume_id()))
     SendGrant(replica.server(), *volume);
   return absl::OkStatus();
+}
+
+absl::Status NodeClient::CreateClone(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
+                                     ReplicaId parent_replica_id, SnapshotId snapshot_id) {
+  pb::ReplicaRequest request = MakeLabelledRequest(layout, replica);
+  request.set_parent_replica_id(parent_replica_id);
+  request.set_parent_snapshot_id(snapshot_id);
+  // A server of an earlier release would ignore the parent, but it cannot mount a disk with snapshots.
+  return ChangeReplica(replica.server(), NodeMethod::kCreateReplica, request);
+}
+
+absl::Status NodeClient::DeleteSnapshot(VolumeId volume_id, const pb::ReplicaLocation& replica,
+                                        SnapshotId snapshot_id) {
+  pb::DeleteSnapshotRequest request;
+  request.set_disk_id(replica.disk_id());
+  request.set_replica_id(replica.replica_id());
+  request.set_volume_id(volume_id);
+  request.set_snapshot_id(snapshot_id);
+  return ChangeReplica(replica.server(), NodeMethod::kDeleteSnapshot, request);
 }
 
 absl::Status NodeClient::SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {

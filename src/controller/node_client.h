@@ -38,14 +38,25 @@ class NodeClient {
                                 Duration timeout);
   absl::StatusOr<pb::ScrubAttachmentReply> ScrubAttachment(const std::string& host,
                                                            const pb::ScrubAttachmentRequest& request);
+  absl::StatusOr<pb::CreateSnapshotReply> CreateSnapshot(const std::string& host,
+                                                         const pb::CreateSnapshotRequest& request,
+                                                         Duration timeout);
+  // To `layout.revert_snapshot_id`.
+  absl::Status RevertAttachment(const std::string& host, const pb::VolumeLayout& layout, Duration timeout);
 
   absl::StatusOr<pb::ServerReport> GetServerReport(const std::string& server,
                                                    const pb::GetServerReportRequest& request = {});
   absl::StatusOr<ServerInventory> ListReplicas(const std::string& server);
+  // NotFound unless a mounted disk has the replica.
+  absl::StatusOr<pb::StoredReplica> GetStoredReplica(VolumeId volume_id, const pb::ReplicaLocation& replica);
   // Tells `server` the owner of `volume`. If that fails, its next heartbeat does.
   void SendGrant(const std::string& server, const pb::VolumeRecord& volume);
   absl::Status CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
                              bool is_replacement = false);
+  // `parent_replica_id` is on the disk of `replica`, and has the snapshot.
+  absl::Status CreateClone(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
+                           ReplicaId parent_replica_id, SnapshotId snapshot_id);
+  absl::Status DeleteSnapshot(VolumeId volume_id, const pb::ReplicaLocation& replica, SnapshotId snapshot_id);
   absl::Status SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
   // `source_replica_id` is on the disk of `target`.
   absl::Status CopyReplica(ReplicaId source_replica_id, const pb::ReplicaLocation& target);

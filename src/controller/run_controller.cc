@@ -10,6 +10,7 @@
 #include "controller/grpc_node_transport.h"
 #include "controller/grpc_services.h"
 #include "controller/storage/grpc_etcd_client.h"
+#include "policy/snapshot_health.h"
 #include "service/daemon.h"
 
 namespace sidewinder {
@@ -21,7 +22,7 @@ constexpr int kMaxCallCount = 2048;
 // gRPC counts up to 1 MiB of unused buffers for each node's connection.
 constexpr size_t kMaxRpcBufferBytes = 4 * kGiB;
 
-DashboardSource MakeDashboardSource(const FleetView& view) {
+DashboardSource MakeDashboardSource(const FleetView& view, const FleetCache& cache) {
   return {.get_status = [&] { return view.GetStatus(Freshness::kLive); },
           .list_servers = [&](const auto& request) { return view.ListServers(request, Freshness::kCached); },
           .list_volumes =
@@ -29,12 +30,20 @@ DashboardSource MakeDashboardSource(const FleetView& view) {
                 return view.ListVolumes(request, asks_hosts ? Freshness::kLive : Freshness::kSynchronized);
               },
           .list_events = [&](const auto& request) { return view.ListEvents(request, Freshness::kCached); },
-          .get_volume = [&](const std::string& name) { return view.GetVolume(name, Freshness::kLive); }};
+          .get_volume = [&](const std::string& name) { return view.GetVolume(name, Freshness::kLive); },
+          .list_snapshots =
+              [&](const std::string& name) {
+                return cache.ReadIndex([&](const FleetIndex& index) {
+                  const SharedVolume volume = index.FindVolumeByName(name);
+                  return volume ? DescribeSnapshots(*volume, index.topology())
+                                : std::vector<pb::admin::Snapshot>();
+                });
+              }};
 }
 
 }  // namespace
 
-absl::Status RunController(const std::filesystem::path& config_path) {
+absl::Status RunController(const std::filesystem::path& config_path, bool serves_snapshots) {
   SW_ASSIGN_OR_RETURN(ControllerConfig config, ReadControllerConfig(config_path));
   SW_ASSIGN_OR_RETURN(const RpcTransport transport, InitializeDaemon(config.node));
   GrpcEtcdClient etcd_client(transport, config.etcd_endpoints);
@@ -58,6 +67,7 @@ absl::Status RunController(const std::filesystem::path& config_path) {
     writer.AddCounter("sidewinder_controller_etcd_errors_total", "Failed calls to etcd.",
                       etcd_client.GetErrorCount());
     WriteFleetMetrics(view, writer);
+    WriteSnapshotMetrics(cache, writer);
   };
   const auto check_health = [&] {
     SW_RETURN_IF_ERROR(cache.CheckEtcdWritable());
@@ -65,6 +75,9 @@ absl::Status RunController(const std::filesystem::path& config_path) {
   };
   const auto admin_service = CreateAdminService(controller);
   const auto node_service = CreateNodeService(controller);
+  const auto snapshot_service = CreateSnapshotService(controller);
+  std::vector<grpc::Service*> services = {admin_service.get(), node_service.get()};
+  if (serves_snapshots) services.push_back(snapshot_service.get());
   std::unique_ptr<HttpServer> metrics_endpoint;
   std::unique_ptr<HttpServer> dashboard;
   std::unique_ptr<RpcServer> server;
@@ -73,10 +86,9 @@ absl::Status RunController(const std::filesystem::path& config_path) {
     etcd_client.CancelCalls();
     node_transport.CancelCalls();
   };
-  SW_ASSIGN_OR_RETURN(dashboard, StartDashboard(config.dashboard, MakeDashboardSource(view)));
-  SW_ASSIGN_OR_RETURN(
-      server, transport.StartServer(config.node.rpc.listen_address, {admin_service.get(), node_service.get()},
-                                    kMaxCallCount, kMaxRpcBufferBytes));
+  SW_ASSIGN_OR_RETURN(dashboard, StartDashboard(config.dashboard, MakeDashboardSource(view, cache)));
+  SW_ASSIGN_OR_RETURN(server, transport.StartServer(config.node.rpc.listen_address, services, kMaxCallCount,
+                                                    kMaxRpcBufferBytes));
   SW_ASSIGN_OR_RETURN(metrics_endpoint, StartMetricsEndpoint(config.node, collect_metrics, check_health));
   spdlog::info("listening on {}", config.node.rpc.listen_address);
   WaitForTerminationSignal();

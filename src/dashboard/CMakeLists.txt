@@ -1,4 +1,4 @@
-sidewinder_add_library(dashboard DEPENDS sidewinder_service proto_admin)
+sidewinder_add_library(dashboard DEPENDS sidewinder_service proto_snapshot_admin)
 
 # The page is compiled into the executable.
 foreach(extension html css js)

@@ -121,6 +121,9 @@ absl::StatusOr<std::string> BuildSnapshot(const DashboardSource& source, const s
     if (!volume.ok() && !absl::IsNotFound(volume.status()) && !absl::IsInvalidArgument(volume.status()))
       return volume.status();
     if (volume.ok()) snapshot["volume"] = ConvertMessageToJson(*volume);
+    for (const admin::Snapshot& entry :
+         volume.ok() ? source.list_snapshots(volume_name) : std::vector<admin::Snapshot>())
+      snapshot["volume"]["snapshots"].push_back(ConvertMessageToJson(entry));
   }
   admin::ListEventsRequest event_filter;
   event_filter.set_limit(kMaxEventCount);

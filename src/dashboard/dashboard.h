@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "proto/admin.pb.h"
+#include "proto/snapshot_admin.pb.h"
 #include "service/config_reader.h"
 #include "service/http_server.h"
 
@@ -26,6 +26,8 @@ struct DashboardSource {
       list_volumes;
   std::function<absl::StatusOr<pb::admin::ListEventsReply>(const pb::admin::ListEventsRequest&)> list_events;
   std::function<absl::StatusOr<pb::admin::Volume>(const std::string& name)> get_volume;
+  std::function<std::vector<pb::admin::Snapshot>(const std::string& volume)> list_snapshots =
+      [](const std::string&) { return std::vector<pb::admin::Snapshot>(); };
 };
 
 // Reads "dashboard_address" and "dashboard_credentials_file".

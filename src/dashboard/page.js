@@ -283,6 +283,14 @@ function createActivityRows(activity) {
   ];
 }
 
+function createSnapshotTable(snapshots) {
+  const headings = ["Snapshot", "State", "Size", "Allocated", "Created"];
+  return createTable(headings, snapshots, (snapshot) => snapshot.snapshot_id, (snapshot) => [
+    snapshot.name, createState(snapshot.state), formatSize(snapshot.size_bytes), formatSize(snapshot.allocated_bytes),
+    new Date(snapshot.created_unix_milliseconds).toLocaleString(),
+  ]);
+}
+
 function renderVolume(name, volume) {
   setContent("volume-title", `Volume ${name}`, createLink("Back to the overview", {}));
   if (!volume) return setContent("volume", createNote("This volume does not exist."));
@@ -299,7 +307,8 @@ function renderVolume(name, volume) {
         createDiskLink(replica),
         [replica.state, ...listReplicaFlags(replica)].map(createState),
         createVolumeProgress({replicas: [replica]}),
-      ]));
+      ]),
+      volume.snapshots ? createSnapshotTable(volume.snapshots) : "");
 }
 
 function renderEvents(events) {

@@ -73,7 +73,7 @@ constexpr MoveRule kFullDiskRule{
           const double capacity_bytes = source.report->capacity_bytes();
           const double needed = source.GetExpectedFraction() - kMaxPlacementAllocatedFraction + kSpaceMargin;
           const double freed = GetExpectedBytes(plan.topology(), *replica.location) / capacity_bytes;
-          const double copied = plan.topology().GetAllocatedBytes(*replica.location) / capacity_bytes;
+          const double copied = plan.topology().GetCopiedBytes(*replica.location) / capacity_bytes;
           return RankIf(freed >= kMinMovedFraction, std::min(freed, needed) / (copied + kMinMovedFraction));
         },
     .rank_target =

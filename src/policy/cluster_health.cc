@@ -217,7 +217,9 @@ Server DescribeReport(const pb::ServerRecord& server, const Topology& topology,
     const pb::DiskReport* last_mounted =
         disk_report.disk_id() == 0 ? FindLastMountedDisk(disk_report, report, server.report()) : nullptr;
     const DiskId disk_id = (last_mounted != nullptr ? *last_mounted : disk_report).disk_id();
-    disk.set_provisioned_bytes(topology.GetDiskProvisioning(disk_id).bytes);
+    const uint64_t snapshot_bytes = disk_report.snapshots().snapshot_bytes();
+    disk.set_provisioned_bytes(topology.GetDiskProvisioning(disk_id).bytes + snapshot_bytes);
+    description.set_provisioned_bytes(description.provisioned_bytes() + snapshot_bytes);
     disk.set_replica_count(topology.GetDiskProvisioning(disk_id).replica_count);
     disk.set_draining(IsDiskDraining(server, disk_id));
     disk.set_flapping(ContainsId(server.flapping_disk_ids(), disk_id));

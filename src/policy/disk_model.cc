@@ -17,7 +17,13 @@ uint64_t SumExpectedGrowth(const pb::DiskReport& disk) {
 
 double GetExpectedBytes(const Topology& topology, const pb::ReplicaLocation& replica) {
   const auto& trend = GetReplicaTrend(topology.GetDiskReport(replica), replica.replica_id());
-  return topology.GetAllocatedBytes(replica) + trend.expected_growth_mib() * kMiB;
+  return topology.GetAllocatedBytes(replica) + topology.GetSnapshotReport(replica).allocated_bytes +
+         trend.expected_growth_mib() * kMiB;
+}
+
+double GetExpectedCopyBytes(const Topology& topology, const pb::ReplicaLocation& replica) {
+  const auto& trend = GetReplicaTrend(topology.GetDiskReport(replica), replica.replica_id());
+  return topology.GetCopiedBytes(replica) + trend.expected_growth_mib() * kMiB;
 }
 
 Duration EstimateCopyDuration(const Topology& topology, const pb::ReplicaLocation& replica) {
@@ -27,7 +33,7 @@ Duration EstimateCopyDuration(const Topology& topology, const pb::ReplicaLocatio
                                   (server != nullptr ? server->report().background_fraction() : 0);
   if (!(bytes_per_second > 0)) return 0s;
   return std::chrono::duration_cast<Duration>(
-      1s * std::min(topology.GetAllocatedBytes(replica) / bytes_per_second, kMaxSeconds));
+      1s * std::min(topology.GetCopiedBytes(replica) / bytes_per_second, kMaxSeconds));
 }
 
 }  // namespace sidewinder

@@ -25,7 +25,7 @@ struct DiskSpace {
     return provisioned_bytes / std::min(overcommit_ratio, kMaxWeightedRatio) + expected_bytes;
   }
 
-  double provisioned_bytes = 0;  // The most that it can take.
+  double provisioned_bytes = 0;  // The most that it can take until the next snapshot.
   double expected_bytes = 0;     // Allocated now, plus DiskTrend.Replica.expected_growth_mib.
 };
 
@@ -38,8 +38,10 @@ const pb::DiskTrend::Replica& GetReplicaTrend(const pb::DiskReport& disk, Replic
 
 uint64_t SumExpectedGrowth(const pb::DiskReport& disk);
 
-// Returns DiskSpace::expected_bytes of `replica`, or 0 if its server does not report it.
+// Returns DiskSpace::expected_bytes of `replica` with its snapshots, or 0 if its server does not report it.
 double GetExpectedBytes(const Topology& topology, const pb::ReplicaLocation& replica);
+// The same for a replacement, which also stores what a clone inherits.
+double GetExpectedCopyBytes(const Topology& topology, const pb::ReplicaLocation& replica);
 
 // Returns the shortest time that a copy of `replica` takes within the background limit of its disk. Zero if
 // the disk's bandwidth is unknown.

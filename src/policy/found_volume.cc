@@ -64,6 +64,7 @@ void FoundVolume::AddReplica(const pb::ServerRegistration& server, const pb::Dis
   FoundReplica& replica = replicas[stored.replica_id()];
   if (!replica.label.ParseFromString(stored.label())) replica.label.Clear();
   replica.record = stored.record();
+  replica.snapshots = stored.snapshots();
   replica.fence_generation = stored.fence().generation();
   replica.may_lack_label_update = stored.may_lack_label_update();
   replica.is_open = stored.open();

@@ -12,6 +12,7 @@ struct FoundReplica {
   pb::ReplicaLocation location;
   pb::ReplicaLabel label;
   pb::MembershipRecord record;
+  google::protobuf::RepeatedPtrField<pb::SnapshotCopy> snapshots;
   uint64_t fence_generation = 0;
   bool may_lack_label_update = false;
   bool is_disk_up = false;

@@ -128,8 +128,9 @@ void StartSession(pb::VolumeRecord& volume, const pb::AcquireVolumeRequest& requ
   session.set_session_id(request.session_id());
   session.set_previous_generation(volume.generation());
   session.set_was_clean(IsUnwrittenSinceDetach(volume));
-  session.set_unwritten_assignment_sequence(
-      session.was_clean() && volume.is_repair() ? volume.assignment_sequence() : 0);
+  const bool may_write = !volume.is_repair() || volume.layout().revert_snapshot_id() != 0;
+  session.set_unwritten_assignment_sequence(session.was_clean() && !may_write ? volume.assignment_sequence()
+                                                                              : 0);
   if (!volume.clean()) RecordLostMirror(volume);
   volume.set_clean(false);
   volume.clear_status();

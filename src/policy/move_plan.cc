@@ -21,6 +21,11 @@ const char* DescribeMoveCause(pb::MoveCause cause) {
   }
 }
 
+double GetProvisionedReplicaBytes(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
+                                  const Topology& topology) {
+  return volume.layout().size_bytes() + topology.GetSnapshotReport(replica).allocated_bytes;
+}
+
 }  // namespace
 
 MovePlan::MovePlan(const FleetSnapshot& fleet, double overcommit_ratio, std::mt19937_64& random,
@@ -63,7 +68,7 @@ void MovePlan::IndexVolume(const SharedVolume& volume) {
                                 conflict_finder_.SharesOwnerDomain(*volume, *replica.location)});
     // The move of a stalled volume may never end, so it neither frees space nor delays other moves.
     if (!replica.location->retiring() || is_stalled) continue;
-    disk->space = disk->space - DiskSpace{static_cast<double>(volume->layout().size_bytes()),
+    disk->space = disk->space - DiskSpace{GetProvisionedReplicaBytes(*volume, *replica.location, topology_),
                                           GetExpectedBytes(topology_, *replica.location)};
     const pb::VolumeRecord::Move* move = FindMoveFrom(*volume, replica_id);
     const pb::ReplicaLocation* target = move != nullptr ? FindReplica(*volume, move->replica_id()) : nullptr;
@@ -96,8 +101,9 @@ void MovePlan::SubtractDeletedReplicas(const FleetSnapshot& fleet) {
 
 DiskSpace MovePlan::GetReplicaSpace(const Replica& replica) const {
   const pb::ReplicaLocation& source = GetCopySource(*replica.volume, replica.location->replica_id());
-  return {static_cast<double>(replica.volume->layout().size_bytes()),
-          std::max(GetExpectedBytes(topology_, *replica.location), GetExpectedBytes(topology_, source))};
+  return {
+      GetProvisionedReplicaBytes(*replica.volume, *replica.location, topology_),
+      std::max(GetExpectedCopyBytes(topology_, *replica.location), GetExpectedCopyBytes(topology_, source))};
 }
 
 int MovePlan::CountMoves(pb::MoveCause cause, const std::string& server) const {
@@ -136,7 +142,10 @@ void MovePlan::CountStep(const RepairStep& step) {
   const pb::VolumeLayout& layout = step.volume->layout();
   const Replica replica{step.volume, FindReplica(*step.volume, step.old_replica_id)};
   const DiskSpace space = GetReplicaSpace(replica);
-  if (Disk* source = FindDisk(*replica.location)) source->space = source->space - space;
+  // What a clone inherits stays on its disk.
+  const DiskSpace shared{.expected_bytes = GetExpectedCopyBytes(topology_, *replica.location) -
+                                           GetExpectedBytes(topology_, *replica.location)};
+  if (Disk* source = FindDisk(*replica.location)) source->space = source->space - space + shared;
   if (Disk* target = FindDisk(step.replica)) target->space = target->space + space;
   moving_volume_ids_.insert(layout.volume_id());
   placer_.CountPendingReplica(

@@ -6,6 +6,7 @@
 #include "policy/guest_hosts.h"
 #include "policy/layout_changes.h"
 #include "policy/owner_suspension.h"
+#include "policy/snapshot_catalog.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -15,6 +16,7 @@ absl::Status CheckAttach(const pb::VolumeRecord& volume, const std::string& host
   const auto refuse = [&](const std::string& reason) {
     return absl::FailedPreconditionError(fmt::format("volume {} {}", volume.layout().name(), reason));
   };
+  if (kind != AttachKind::kRepair) SW_RETURN_IF_ERROR(CheckNotReverting(volume));
   const std::string& owner = volume.owner_host();
   const bool has_guest = !owner.empty() && !volume.is_repair();
   const std::string holder = kind == AttachKind::kRepair ? owner : GetGuestHost(volume);
@@ -40,6 +42,9 @@ pb::AttachmentStatus SummarizeStatus(const pb::AttachmentStatus& status) {
   summary.set_ejection_count(status.ejection_count());
   summary.set_unreconciled_bytes(status.unreconciled_bytes());
   summary.set_scrub_remaining_bytes(status.scrub_remaining_bytes());
+  summary.set_has_snapshot_work(status.has_snapshot_work() &&
+                                status.assignment().mode() == pb::ATTACHMENT_MODE_REPAIR);
+  summary.set_snapshot_error(status.snapshot_error());
   *summary.mutable_refused_process_ids() = status.refused_process_ids();
   if (status.has_unreadable()) *summary.mutable_unreadable() = status.unreadable();
   if (status.has_disputed()) *summary.mutable_disputed() = status.disputed();
@@ -47,6 +52,7 @@ pb::AttachmentStatus SummarizeStatus(const pb::AttachmentStatus& status) {
   for (auto& replica : *summary.mutable_replicas()) {
     replica.set_is_unreachable(replica.is_resync_stuck() && !replica.is_connected());
     replica.clear_is_connected();
+    replica.clear_missing_snapshot_count();
   }
   return summary;
 }

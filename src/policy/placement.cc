@@ -9,6 +9,7 @@
 #include "policy/owner_suspension.h"
 #include "policy/replica_count.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_catalog.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -46,7 +47,8 @@ uint64_t GenerateId(std::mt19937_64& random) { return std::max<uint64_t>(random(
 PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaId old_replica_id) {
   PlacementRequest request{.size_bytes = volume.layout().size_bytes(),
                            .source = GetCopySource(volume, old_replica_id),
-                           .guest_host = GetGuestHost(volume)};
+                           .guest_host = GetGuestHost(volume),
+                           .uses_snapshots = UsesSnapshots(volume)};
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
     if (replica.retiring() && IsInSync(volume.membership(), replica.replica_id()))
       request.excluded_disk_ids.push_back(replica.disk_id());
@@ -101,12 +103,12 @@ absl::StatusOr<pb::ReplicaLocation> Placer::PlaceOnRequiredServer(const Placemen
       fmt::format("server {} lacks {}", request.required_server, DescribeDiskRequirement(request)));
 }
 
-std::optional<std::string> Placer::ChooseRepairHost(const pb::VolumeLayout& layout,
+std::optional<std::string> Placer::ChooseRepairHost(const pb::VolumeRecord& volume,
                                                     const std::set<std::string>& excluded_hosts) {
   const pb::HostRegistration* chosen =
       ChooseCheapestOfSample(topology_.hosts, random_, [&](const auto& host) -> std::optional<double> {
         if (!topology_.IsHostUp(host.name()) || excluded_hosts.contains(host.name()) ||
-            !CanServeLayout(host, layout))
+            !CanServeLayout(host, volume.layout()) || (UsesSnapshots(volume) && !host.supports_snapshots()))
           return std::nullopt;
         return topology_.GetHostVolumeCount(host.name());
       });
@@ -120,6 +122,8 @@ const char* Placer::FindServerConflict(const pb::ServerRecord& server,
   if (server.draining()) return "is draining";
   if (!topology_.IsServerUp(name)) return "is down";
   if (std::ranges::count(request.excluded_servers, name) > 0) return "is excluded from this placement";
+  if (request.uses_snapshots && !server.registration().supports_snapshots())
+    return "runs a release without snapshots";
   return FindPeerConflict(name, request);
 }
 
@@ -147,7 +151,8 @@ bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& d
          !IsDiskDraining(server, disk.disk_id()) &&
          std::ranges::count(request.excluded_disk_ids, disk.disk_id()) == 0 &&
          disk.allocated_bytes() < request.max_allocated_fraction * disk.capacity_bytes() &&
-         (request.ignores_overcommit_limit || IsWithinOvercommitLimit(server, disk, request.size_bytes)) &&
+         (request.ignores_overcommit_limit ||
+          IsWithinOvercommitLimit(server, disk, request.size_bytes + GetSnapshotBytes(request.source))) &&
          HasRoomForData(server, disk, request);
 }
 
@@ -155,13 +160,14 @@ bool Placer::HasCapacity(const pb::ServerRecord& server, const pb::DiskReport& d
 bool Placer::HasRoomForData(const pb::ServerRecord& server, const pb::DiskReport& disk,
                             const PlacementRequest& request) const {
   const uint64_t provisioned_bytes = GetProvisionedBytes(server, disk);
-  if (provisioned_bytes + request.size_bytes <= disk.capacity_bytes()) return true;
-  const uint64_t data_bytes = topology_.GetAllocatedBytes(request.source);
+  if (provisioned_bytes + request.size_bytes + GetSnapshotBytes(request.source) <= disk.capacity_bytes())
+    return true;
+  const uint64_t data_bytes = topology_.GetCopiedBytes(request.source);
   if (data_bytes == 0 || provisioned_bytes == 0) return data_bytes < disk.capacity_bytes() + kMiB;
   uint64_t allocated_bytes = disk.allocated_bytes() + data_bytes;
   for (const auto& [target, source] : ListIncomingCopies(server, disk)) {
-    const uint64_t source_bytes = topology_.GetAllocatedBytes(source);
-    allocated_bytes += source_bytes - std::min(source_bytes, topology_.GetAllocatedBytes(target));
+    const uint64_t source_bytes = topology_.GetCopiedBytes(source);
+    allocated_bytes += source_bytes - std::min(source_bytes, topology_.GetCopiedBytes(target));
   }
   return allocated_bytes <= kFullDiskFraction * disk.capacity_bytes();
 }
@@ -182,7 +188,12 @@ std::vector<Placer::Copy> Placer::ListIncomingCopies(const pb::ServerRecord& ser
 
 uint64_t Placer::GetProvisionedBytes(const pb::ServerRecord& server, const pb::DiskReport& disk) const {
   uint64_t provisioned_bytes = topology_.GetDiskProvisioning(disk.disk_id()).GetExtentBytes(disk) +
-                               pending_.GetDiskProvisioning(disk.disk_id()).GetExtentBytes(disk);
+                               pending_.GetDiskProvisioning(disk.disk_id()).GetExtentBytes(disk) +
+                               disk.snapshots().snapshot_bytes();
+  for (const Topology* topology : {&topology_, &pending_}) {
+    for (const IncomingCopy& incoming : topology->GetDiskProvisioning(disk.disk_id()).incoming_copies)
+      provisioned_bytes += GetSnapshotBytes(incoming.source);  // A backfill follows the copy.
+  }
   for (const pb::OrphanedReplica& orphan : server.orphaned_replicas()) {
     if (orphan.disk_id() == disk.disk_id()) provisioned_bytes += RoundUpToExtents(orphan.size_bytes(), disk);
   }
@@ -207,7 +218,8 @@ absl::Status Placer::CheckSpace(const pb::ReplicaLocation& replica, uint64_t add
 }
 
 absl::Status Placer::CheckNewReplica(const PendingReplica& replica) const {
-  if (!replica.ignores_overcommit_limit) SW_RETURN_IF_ERROR(CheckSpace(replica.location, replica.size_bytes));
+  if (!replica.ignores_overcommit_limit)
+    SW_RETURN_IF_ERROR(CheckSpace(replica.location, replica.size_bytes + GetSnapshotBytes(replica.source)));
   const pb::ServerRecord* server = topology_.FindServer(replica.location.server());
   const pb::DiskReport& disk = topology_.GetDiskReport(replica.location);
   if (server == nullptr ||
@@ -215,7 +227,7 @@ absl::Status Placer::CheckNewReplica(const PendingReplica& replica) const {
     return absl::OkStatus();
   return absl::ResourceExhaustedError(fmt::format(
       "disk {} of server {} has no room for another {} of data; first move a replica off it", disk.index(),
-      replica.location.server(), FormatSize(topology_.GetAllocatedBytes(replica.source))));
+      replica.location.server(), FormatSize(topology_.GetCopiedBytes(replica.source))));
 }
 
 absl::Status Placer::CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const {
@@ -239,7 +251,7 @@ DiskSpace Placer::GetDiskSpace(const pb::ServerRecord& server, const pb::DiskRep
                   static_cast<double>(disk.allocated_bytes() + SumExpectedGrowth(disk))};
   for (const auto& [target, source] : ListIncomingCopies(server, disk))
     space.expected_bytes +=
-        std::max(0.0, GetExpectedBytes(topology_, source) - GetExpectedBytes(topology_, target));
+        std::max(0.0, GetExpectedCopyBytes(topology_, source) - GetExpectedBytes(topology_, target));
   return space;
 }
 
@@ -250,6 +262,7 @@ double Placer::GetServerUtilization(const pb::ServerRecord& server) const {
   double capacity_bytes = 0;
   for (const auto& disk : server.report().disks()) {
     space.expected_bytes += disk.allocated_bytes() + SumExpectedGrowth(disk);
+    space.provisioned_bytes += disk.snapshots().snapshot_bytes();
     capacity_bytes += disk.capacity_bytes();
   }
   return space.GetWeight(overcommit_ratio_) / capacity_bytes;
@@ -273,7 +286,7 @@ const pb::DiskReport* Placer::ChooseDisk(const pb::ServerRecord& server,
 }
 
 std::string Placer::DescribeDiskRequirement(const PlacementRequest& request) const {
-  const uint64_t data_bytes = topology_.GetAllocatedBytes(request.source);
+  const uint64_t data_bytes = topology_.GetCopiedBytes(request.source);
   return fmt::format("a working disk that is under {:.0f}% full and can take {}{} within overcommit_ratio={}",
                      kMaxPlacementAllocatedFraction * 100, FormatSize(request.size_bytes),
                      data_bytes == 0 ? "" : fmt::format(", with {} of data,", FormatSize(data_bytes)),

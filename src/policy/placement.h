@@ -24,6 +24,7 @@ struct PlacementRequest {
   std::string guest_host;
   double max_allocated_fraction = kMaxPlacementAllocatedFraction;
   bool ignores_overcommit_limit = false;
+  bool uses_snapshots = false;
 };
 
 // A replica that has been placed and is not yet in a layout.
@@ -64,8 +65,8 @@ class Placer {
   // The same for each replica of the layout. A retiring one gets every write too.
   absl::Status CheckGrowth(const pb::VolumeRecord& volume, uint64_t added_bytes) const;
 
-  // Returns nothing if no host outside `excluded_hosts` is up and can serve `layout`.
-  std::optional<std::string> ChooseRepairHost(const pb::VolumeLayout& layout,
+  // Returns nothing if no host outside `excluded_hosts` is up and can serve `volume`.
+  std::optional<std::string> ChooseRepairHost(const pb::VolumeRecord& volume,
                                               const std::set<std::string>& excluded_hosts = {});
 
   // Returns the constraint of `request` that `server` violates, or null.
@@ -85,7 +86,10 @@ class Placer {
     pb::ReplicaLocation source;
   };
 
-  // The space that every replica on `disk` may take, including pending and orphaned ones.
+  uint64_t GetSnapshotBytes(const pb::ReplicaLocation& replica) const {
+    return replica.replica_id() == 0 ? 0 : topology_.GetSnapshotReport(replica).allocated_bytes;
+  }
+  // The space that every replica on `disk` may take, including pending and orphaned ones, and all snapshots.
   uint64_t GetProvisionedBytes(const pb::ServerRecord& server, const pb::DiskReport& disk) const;
   bool IsWithinOvercommitLimit(const pb::ServerRecord& server, const pb::DiskReport& disk,
                                uint64_t added_bytes) const;

@@ -1,6 +1,7 @@
 #include "policy/redundancy.h"
 
 #include "policy/placement.h"
+#include "policy/snapshot_health.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -42,7 +43,11 @@ bool IsReplicaExpendable(const pb::VolumeRecord& volume, const VolumeHealth& hea
                          ReplicaId replica_id) {
   const bool awaits_scrub =
       volume.may_have_unreported_damage() && !ContainsId(volume.incomplete_replica_ids(), replica_id);
-  return !health.has_damage && !awaits_scrub && IsReplicaSuperseded(volume, health, topology, replica_id);
+  const auto keeps_snapshots = [&](const pb::ReplicaLocation* replica) {
+    return replica->replica_id() == replica_id && IsNeededForSnapshots(volume, health, topology, *replica);
+  };
+  return !health.has_damage && !awaits_scrub && IsReplicaSuperseded(volume, health, topology, replica_id) &&
+         std::ranges::none_of(ListStoredReplicas(volume), keeps_snapshots);
 }
 
 bool DependsOnServers(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
@@ -62,7 +67,10 @@ bool DependsOnServers(const pb::VolumeRecord& volume, const VolumeHealth& health
       remaining_bytes = std::max(remaining_bytes, writable_bytes);
     }
   }
-  return stopped_bytes > remaining_bytes;
+  const auto is_stopped = [&](const pb::ReplicaLocation& replica) {
+    return servers.contains(replica.server());
+  };
+  return stopped_bytes > remaining_bytes || HoldsLastSnapshotCopy(volume, topology, is_stopped);
 }
 
 void CountNeededReplicas(FleetSnapshot& fleet) {

@@ -21,12 +21,14 @@ bool HasMismatch(const pb::VolumeRecord& volume);
 bool IsReplicaSuperseded(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                          ReplicaId replica_id);
 
-// The same, and the replica cannot hold a sector that those lack or dispute.
+// The same, and the replica cannot hold a snapshot or a sector that those lack, or a sector that they
+// dispute.
 bool IsReplicaExpendable(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                          ReplicaId replica_id);
 
 // True if `servers` may hold an in-sync replica, and no other server is known to have a reliable one with the
-// same data. One on a full disk counts only if it has as much room for writes.
+// same data. One on a full disk counts only if it has as much room for writes. Also true if they hold the
+// last copy of a snapshot.
 bool DependsOnServers(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                       const std::set<std::string>& servers);
 

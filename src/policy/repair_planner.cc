@@ -10,6 +10,7 @@
 #include "policy/redundancy.h"
 #include "policy/replica_count.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_health.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -49,6 +50,13 @@ bool IsLayoutFull(const pb::VolumeRecord& volume) {
   return volume.layout().replicas_size() >= GetFullLayoutSize(volume.layout());
 }
 
+// An owner reads snapshots only from the replicas of the layout.
+bool IsBackfillSource(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
+                      const ReplicaAssessment& replica) {
+  return replica.condition != ReplicaCondition::kLost && replica.condition != ReplicaCondition::kRolledBack &&
+         IsNeededForSnapshots(volume, health, topology, *replica.location);
+}
+
 // Returns a retiring replica that can leave the layout, or 0.
 ReplicaId FindRetiredReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
                              const Topology& topology) {
@@ -56,7 +64,8 @@ ReplicaId FindRetiredReplica(const pb::VolumeRecord& volume, const VolumeHealth&
     const ReplicaId replica_id = replica.location->replica_id();
     const bool will_rejoin = volume.layout().has_mismatch() && replica.IsReachable();
     if (replica.location->retiring() && !will_rejoin &&
-        IsReplicaSuperseded(volume, health, topology, replica_id))
+        IsReplicaSuperseded(volume, health, topology, replica_id) &&
+        !IsBackfillSource(volume, health, topology, replica))
       return replica_id;
   }
   return 0;
@@ -142,7 +151,7 @@ bool IsRepairActive(const pb::VolumeRecord& volume, const VolumeHealth& health, 
   const pb::AttachmentStatus& status = volume.status();
   const bool is_idle = status.state() == pb::AttachmentStatus::DEGRADED ||
                        (status.state() == pb::AttachmentStatus::HEALTHY && status.unreconciled_bytes() == 0);
-  return !is_idle || status.scrub_remaining_bytes() > 0 ||
+  return !is_idle || status.scrub_remaining_bytes() > 0 || status.has_snapshot_work() ||
          unix_milliseconds < volume.hold_until_unix_milliseconds() || HasMirrorWork(volume, health);
 }
 
@@ -191,7 +200,8 @@ bool RepairPlanner::IsRepairBlocked(const pb::VolumeRecord& volume, const Volume
       current_time - history->second.blocked_start_time.value_or(current_time) >= kRepairHostTimeout)
     return true;
   const bool awaits_replica = health.state == pb::admin::Volume::STALLED && !CanAttach(volume, health);
-  return awaits_replica || std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck);
+  return awaits_replica || !volume.status().snapshot_error().empty() ||
+         std::ranges::any_of(health.replicas, &ReplicaAssessment::IsStuck);
 }
 
 void RepairPlanner::AssignRepairHosts(std::vector<RepairStep> attachments,
@@ -210,11 +220,11 @@ void RepairPlanner::AssignRepairHosts(std::vector<RepairStep> attachments,
   for (RepairStep& attachment : attachments) {
     if (full_hosts.size() == topology.host_presence_counts.size()) return;
     std::set<std::string>& failed_hosts = get_history(attachment).failed_hosts;
-    const pb::VolumeLayout& layout = attachment.volume->layout();
-    if (!failed_hosts.empty() && !placer.ChooseRepairHost(layout, failed_hosts)) failed_hosts.clear();
+    const pb::VolumeRecord& volume = *attachment.volume;
+    if (!failed_hosts.empty() && !placer.ChooseRepairHost(volume, failed_hosts)) failed_hosts.clear();
     std::set<std::string> excluded_hosts = failed_hosts;
     excluded_hosts.insert(full_hosts.begin(), full_hosts.end());
-    const std::optional<std::string> host = placer.ChooseRepairHost(layout, excluded_hosts);
+    const std::optional<std::string> host = placer.ChooseRepairHost(volume, excluded_hosts);
     if (!host) continue;
     ++topology.host_volume_counts[*host];
     if (++repair_counts[*host] == kMaxActiveRepairsPerHost) full_hosts.insert(*host);
@@ -266,7 +276,8 @@ const char* RepairPlanner::FindReplacementReason(const ReplicaAssessment& replic
 // Makes room in a full layout, by removing the stale replica that is least likely to rejoin. Its resync would
 // be the fastest way to another copy, so a drain waits for it, and a rebuild does if it is reachable.
 std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord& volume,
-                                                          const VolumeHealth& health, bool is_rebuild) const {
+                                                          const VolumeHealth& health,
+                                                          const Topology& topology, bool is_rebuild) const {
   const int kept_copy_count = health.CountServers(
       [](const ReplicaAssessment& replica) { return replica.IsInSync() && !replica.location->retiring(); });
   const bool needs_room =
@@ -277,11 +288,14 @@ std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord
       !volume.layout().has_mismatch() && (kept_copy_count >= GetReplicaCount(volume.layout()) || needs_room);
   const auto should_stay = [&](const ReplicaAssessment& replica) {
     if (IsInSync(volume.membership(), replica.location->replica_id())) return true;
+    if (!is_rebuild && IsBackfillSource(volume, health, topology, replica)) return true;
     if (replica.location->retiring() && (is_surplus || replica.report->is_resync_stuck())) return false;
     return FindRebuildReason(replica) == nullptr && (replica.IsReachable() || !is_rebuild);
   };
   const auto get_usefulness = [&](const ReplicaAssessment& replica) {
-    return std::tuple(should_stay(replica), FindRebuildReason(replica) == nullptr, replica.IsReachable(),
+    const auto is_candidate = [&](const pb::ReplicaLocation& other) { return &other == replica.location; };
+    return std::tuple(should_stay(replica), HoldsLastSnapshotCopy(volume, topology, is_candidate),
+                      FindRebuildReason(replica) == nullptr, replica.IsReachable(),
                       replica.condition == ReplicaCondition::kUnreachable, !replica.location->retiring());
   };
   const ReplicaAssessment least_useful = std::ranges::min(health.replicas, {}, get_usefulness);
@@ -331,7 +345,7 @@ std::optional<RepairStep> RepairPlanner::PlanReplacement(const pb::VolumeRecord&
     if (!location)
       return PlanMoveCancellation(volume, health, placer, old_replica_id,
                                   "its target is unusable, and no other disk can take the replica");
-    if (IsLayoutFull(volume)) return PlanStaleRemoval(volume, health, needs_rebuild);
+    if (IsLayoutFull(volume)) return PlanStaleRemoval(volume, health, topology, needs_rebuild);
     topology.CountReplica(*location, volume.layout().size_bytes(), 1);
     topology.CountIncomingCopy(*location, request.source, 1);
     return RepairStep{
@@ -386,8 +400,11 @@ std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& 
   const VolumeId volume_id = volume.layout().volume_id();
   const bool is_unheld = volume.owner_host().empty() || absent_owners_.IsSuspensionDue(volume_id);
   // Attaching an unclean volume reconciles it, after which one replica suffices for its next attach.
-  const bool needs_mirror = is_unheld && CanAttach(volume, health) &&
-                            (!IsUnwrittenSinceDetach(volume) || HasMirrorWork(volume, health));
+  const bool has_snapshot_work =
+      (is_unheld || volume.is_repair()) && NeedsOwnerForSnapshots(volume, health, topology);
+  const bool needs_mirror =
+      is_unheld && CanAttach(volume, health) &&
+      (!IsUnwrittenSinceDetach(volume) || HasMirrorWork(volume, health) || has_snapshot_work);
   if (!volume.is_repair() && !needs_mirror) return std::nullopt;
   RepairHistory& history = histories_[volume_id] = std::move(previous_histories_[volume_id]);
   if (volume.is_repair()) {
@@ -395,7 +412,8 @@ std::optional<RepairStep> RepairPlanner::PlanAttachment(const pb::VolumeRecord& 
         RecordHostFailure(volume, health, topology, current_time, history))
       return RepairStep{.kind = Kind::kForceDetach};
     const bool is_detaching = volume.transition() == pb::VolumeRecord::DETACH;
-    if (!is_detaching && IsRepairActive(volume, health, unix_milliseconds)) return std::nullopt;
+    if (!is_detaching && (has_snapshot_work || IsRepairActive(volume, health, unix_milliseconds)))
+      return std::nullopt;
     return RepairStep{.kind = Kind::kDetach};
   }
   history.blocked_start_time.reset();

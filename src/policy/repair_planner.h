@@ -57,7 +57,7 @@ class RepairPlanner {
   const char* FindRebuildReason(const ReplicaAssessment& replica) const;
   const char* FindReplacementReason(const ReplicaAssessment& replica, const Topology& topology) const;
   std::optional<RepairStep> PlanStaleRemoval(const pb::VolumeRecord& volume, const VolumeHealth& health,
-                                             bool is_rebuild) const;
+                                             const Topology& topology, bool is_rebuild) const;
   std::optional<RepairStep> PlanRebuildCancellation(const pb::VolumeRecord& volume,
                                                     const VolumeHealth& health, Topology& topology);
   std::optional<RepairStep> PlanReplacement(const pb::VolumeRecord& volume, const VolumeHealth& health,

@@ -8,6 +8,7 @@
 #include "policy/placement.h"
 #include "policy/redundancy.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_health.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -23,7 +24,9 @@ ReplicaId FindLeastUsefulReplica(const pb::VolumeRecord& volume, const Topology&
     const bool may_stay =
         server != nullptr && !IsDiskDraining(*server, location.disk_id()) && !IsDiskSuspect(*server, disk);
     const double allocated_fraction = disk.allocated_bytes() / std::max<double>(disk.capacity_bytes(), 1);
+    const auto is_candidate = [&](const pb::ReplicaLocation& other) { return &other == &location; };
     return std::tuple(location.retiring(), replica.IsInSync(), IsReplicaReliable(replica, topology),
+                      HoldsLastSnapshotCopy(volume, topology, is_candidate),
                       !ContainsId(volume.incomplete_replica_ids(), location.replica_id()), may_stay,
                       !conflict_finder.SharesPeerDomain(volume, location),
                       !conflict_finder.SharesOwnerDomain(volume, location), -allocated_fraction);

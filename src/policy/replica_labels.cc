@@ -30,6 +30,7 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
   if (layout.is_disk_serial_explicit()) label.set_explicit_disk_serial(layout.disk_serial());
   label.set_size_bytes(layout.size_bytes());
   label.set_layout_revision(layout.revision());
+  label.set_revert_snapshot_id(layout.revert_snapshot_id());
   label.set_iops_limit(layout.iops_limit());
   label.set_bytes_per_second_limit(layout.bytes_per_second_limit());
   label.set_retiring_mask(layout.replica_count() << kReplicaCountShift);

@@ -3,6 +3,7 @@
 #include "policy/layout_changes.h"
 #include "policy/redundancy.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_health.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -27,7 +28,10 @@ LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& h
   if (loses_member && !health.is_in_sync_set_known) return LossRisk::kUncertain;
   // A sector that no in-sync replica can read may be intact on a stale one, or behind a temporary error.
   const bool may_differ = health.has_damage || (loses_member && HasMismatch(volume));
-  return has_reliable_survivor && !may_differ ? LossRisk::kNone : LossRisk::kUnreliable;
+  const bool loses_snapshot = HoldsLastSnapshotCopy(
+      volume, topology,
+      [&](const pb::ReplicaLocation& replica) { return ContainsId(replica_ids, replica.replica_id()); });
+  return has_reliable_survivor && !may_differ && !loses_snapshot ? LossRisk::kNone : LossRisk::kUnreliable;
 }
 
 bool AcceptReplicaLoss(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {

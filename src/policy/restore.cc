@@ -9,6 +9,7 @@
 #include "policy/restored_layout.h"
 #include "policy/restored_owner.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_catalog.h"
 #include "protocol/messages.h"
 #include "protocol/replica_label.h"
 
@@ -309,6 +310,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
     AdoptMembership(rebuilt, found.highest_record, found.FindServingAttachment(rebuilt.owner_host()));
   if (!is_proven_by_owner) AcceptDeclaredLosses(volume, found, rebuilt);
   ExcludeEjectedReplicas(rebuilt);
+  AdoptSnapshots(volume, found, rebuilt, unix_milliseconds);
   rebuilt.set_restore_id(topology.cluster.restore_id());
   rebuilt.clear_recovery();
   volume = std::move(rebuilt);

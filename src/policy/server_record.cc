@@ -27,6 +27,7 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
     *summary.mutable_nonempty_replica_ids() = disk.nonempty_replica_ids();
     *summary.mutable_replica_allocated_mib() = disk.replica_allocated_mib();
     if (disk.has_trend()) *summary.mutable_trend() = disk.trend();
+    if (disk.has_snapshots()) *summary.mutable_snapshots() = disk.snapshots();
     summary.set_extent_size_bytes(disk.extent_size_bytes());
     summary.set_bandwidth_bytes_per_second(disk.bandwidth_bytes_per_second());
     *summary.mutable_rolled_back_replica_ids() = disk.rolled_back_replica_ids();

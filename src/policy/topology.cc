@@ -88,6 +88,23 @@ uint64_t Topology::GetAllocatedBytes(const pb::ReplicaLocation& replica) const {
   return 0;
 }
 
+uint64_t Topology::GetCopiedBytes(const pb::ReplicaLocation& replica) const {
+  const SnapshotReport report = GetSnapshotReport(replica);
+  return GetAllocatedBytes(replica) + std::max(report.allocated_bytes, report.inherited_bytes);
+}
+
+SnapshotReport Topology::GetSnapshotReport(const pb::ReplicaLocation& replica) const {
+  const pb::SnapshotSummary& summary = GetDiskReport(replica).snapshots();
+  const auto short_id = static_cast<uint32_t>(replica.replica_id());
+  const auto position = std::ranges::find(summary.replica_ids(), short_id);
+  if (position == summary.replica_ids().end()) return {};
+  const auto get_value = [index = static_cast<int>(position - summary.replica_ids().begin())](
+                             const auto& values) { return index < values.size() ? values[index] : 0; };
+  return {get_value(summary.digests()), get_value(summary.incomplete_counts()),
+          get_value(summary.allocated_mib()) * kMiB, get_value(summary.inherited_mib()) * kMiB,
+          std::ranges::count(summary.damaged_replica_ids(), short_id) > 0};
+}
+
 void Topology::CountIncomingCopy(const pb::ReplicaLocation& replica, const pb::ReplicaLocation& source,
                                  int sign) {
   std::vector<IncomingCopy>& copies = disk_provisioning[replica.disk_id()].incoming_copies;

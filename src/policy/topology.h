@@ -33,6 +33,15 @@ struct Provisioning {
 // Returns the space that a full replica of `size_bytes` takes on `disk`.
 uint64_t RoundUpToExtents(uint64_t size_bytes, const pb::DiskReport& disk);
 
+// One replica's part of a SnapshotSummary.
+struct SnapshotReport {
+  uint64_t digest = 0;
+  uint32_t incomplete_count = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t inherited_bytes = 0;
+  bool has_damage = false;
+};
+
 // Whether a replica can be used, judged without the host. Says nothing about being in sync.
 enum class ReplicaCondition {
   kAvailable,
@@ -72,8 +81,12 @@ struct Topology {
   Provisioning GetServerProvisioning(const std::string& name) const;
   int GetHostVolumeCount(const std::string& name) const;
 
-  // The space that `replica` takes now. 0 if its server does not report it.
+  // The space that `replica` takes now, without its snapshots. 0 if its server does not report it.
   uint64_t GetAllocatedBytes(const pb::ReplicaLocation& replica) const;
+  // The space that a replacement for `replica` would take, with its snapshots and what it inherits as a
+  // clone.
+  uint64_t GetCopiedBytes(const pb::ReplicaLocation& replica) const;
+  SnapshotReport GetSnapshotReport(const pb::ReplicaLocation& replica) const;
 
   // `sign` is 1 to add the load and -1 to remove it.
   void CountVolume(const pb::VolumeRecord& volume, int sign);

@@ -152,7 +152,7 @@ def test_every_method_refuses_other_roles(cluster):
                         "HostService": ["host0"], "ServerService": ["server0"], "GrantService": ["server0"],
                         "InstanceService": ["host0", "server0"]}
     schemas = "".join(path.read_text() for path in REPOSITORY_ROOT.glob("proto/*.proto")
-                      if path.stem != "etcd")
+                      if path.stem not in ("etcd", "snapshot_admin"))  # See test_snapshots.py.
     services = re.findall(r"^service (\w+) \{(.*?)^\}", schemas, re.MULTILINE | re.DOTALL)
     assert len(services) == len(nodes_by_service)
     for service, body in services:

@@ -15,6 +15,9 @@ Command DefineStatusCommand();
 Command DefineVolumeCommand();
 Command DefineProvisionCommand();
 
+// Adds `snapshot`, and the options of `volume create` and `volume delete` for snapshots.
+void AddSnapshotCommands(Command& root);
+
 // The parents of these commands run the daemons.
 std::vector<Command> DefineControllerSubcommands();
 std::vector<Command> DefineHostSubcommands();

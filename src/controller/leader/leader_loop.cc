@@ -4,6 +4,7 @@
 
 #include "controller/leader/restore_recovery.h"
 #include "controller/leader/server_audit.h"
+#include "controller/leader/snapshot_maintenance.h"
 #include "controller/operations/maintenance_operations.h"
 #include "controller/operations/move_operations.h"
 #include "controller/operations/repair_execution.h"
@@ -13,6 +14,7 @@
 #include "policy/etcd_restart.h"
 #include "policy/maintenance.h"
 #include "policy/restore_progress.h"
+#include "policy/snapshot_health.h"
 
 namespace sidewinder {
 namespace {
@@ -55,6 +57,7 @@ LeaderLoop::LeaderLoop(std::function<bool()> is_leader, const ControllerContext&
       jobs_(kJobThreadCount),
       audits_(kAuditThreadCount),
       scrubs_(kMaxScrubCount),
+      snapshot_jobs_(kJobThreadCount),
       thread_([this] { return RunOnce(); }) {}
 
 Duration LeaderLoop::RunOnce() {
@@ -97,6 +100,11 @@ Duration LeaderLoop::RunOnce() {
   StartReclamation(fleet.topology);
   StartLabelUpdates(fleet);
   StartScrubs(fleet);
+  for (const SharedVolume& volume : ListOutdatedCatalogs(fleet, GetUnixMilliseconds())) {
+    const std::string& name = volume->layout().name();
+    SubmitJob(snapshot_jobs_, "maintain the snapshots of volume " + name,
+              std::bind_front(MaintainSnapshots, context_, name));
+  }
   if (is_presence_known) RecordHealthChanges(fleet);
   TrimEvents();
   return std::clamp(kIdleTimePerPassTime * (GetMonotonicTime() - start_time), kMinPassInterval,

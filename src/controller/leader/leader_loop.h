@@ -61,6 +61,7 @@ class LeaderLoop {
   WorkQueue jobs_;
   WorkQueue audits_;
   WorkQueue scrubs_;
+  WorkQueue snapshot_jobs_;
   PeriodicThread thread_;
 };
 

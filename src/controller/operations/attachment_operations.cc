@@ -11,6 +11,7 @@
 #include "policy/ownership.h"
 #include "policy/replica_count.h"
 #include "policy/serial_assignment.h"
+#include "policy/snapshot_health.h"
 
 namespace sidewinder {
 namespace {
@@ -29,6 +30,7 @@ absl::Status RequireHostAnswers(const ControllerContext& context, const std::str
 absl::Status CheckHostRelease(const ControllerContext& context, const std::string& host,
                               const pb::VolumeRecord& volume) {
   return context.cache.ReadIndex([&](const FleetIndex& index) {
+    SW_RETURN_IF_ERROR(CheckHostServesSnapshots(host, volume, index.topology()));
     return CheckHostServesLayout(host, volume.layout(), index.topology());
   });
 }
@@ -133,6 +135,7 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
     SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name(), request.request_id(), check_host));
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
   if (!WasRequestApplied(volume, request.request_id())) {
+    SW_RETURN_IF_ERROR(CheckNotReverting(volume));
     SW_RETURN_IF_ERROR(check_host());
     SW_RETURN_IF_ERROR(CheckHostRelease(context, request.host(), volume));
   }

@@ -16,6 +16,7 @@
 #include "policy/restore_progress.h"
 #include "policy/server_loss.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_catalog.h"
 #include "protocol/messages.h"
 #include "service/parallel.h"
 
@@ -133,8 +134,9 @@ absl::StatusOr<admin::CheckOkToStopReply> CheckOkToStop(const ControllerContext&
   admin::CheckOkToStopReply reply;
   reply.set_is_restore_in_progress(IsRestoreInProgress(fleet));
   std::erase_if(fleet.volumes, [&](const SharedVolume& volume) {
-    return std::ranges::none_of(servers,
-                                [&](const std::string& server) { return HasReplicaOn(*volume, server); });
+    return std::ranges::none_of(servers, [&](const std::string& server) {
+      return (UsesSnapshots(*volume) ? HasStoredReplicaOn : HasReplicaOn)(*volume, server);
+    });
   });
   const FleetView view(context);
   view.ProbeServers(fleet.topology, fleet.volumes);

@@ -100,7 +100,7 @@ std::set<std::string> ListDeletionDetails(const FleetIndex& index) {
 }
 
 absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, const std::string& name,
-                                            VolumeId volume_id) {
+                                            VolumeId volume_id, VolumeCheck check) {
   const SharedVolume cached =
       context.cache.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(name); });
   if (!cached || !cached->has_recovery()) return false;
@@ -112,6 +112,7 @@ absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, co
                  !recovery.awaited_server_hashes().empty() && !recovery.is_attached() &&
                  (volume_id == 0 || volume_id == volume.layout().volume_id());
     if (!is_deleted) return absl::OkStatus();
+    SW_RETURN_IF_ERROR(check(volume));
     transaction.events.push_back(MakeEvent({.kind = "volume_deleted",
                                             .volume = name,
                                             .detail = DescribeDeletedVolume(volume.layout().volume_id()),

@@ -24,10 +24,13 @@ std::string DescribeDeletedVolume(VolumeId volume_id);
 // The details of the stored volume_deleted events.
 std::set<std::string> ListDeletionDetails(const FleetIndex& index);
 
+// An error refuses the request.
+using VolumeCheck = absl::Status (*)(const pb::VolumeRecord&);
+
 // Deletes only the record of a volume whose verification waits for a server, and which no host has. Its
 // replicas become orphans. Returns false for any other volume. A `volume_id` of 0 matches any.
 absl::StatusOr<bool> DeleteUnverifiedVolume(const ControllerContext& context, const std::string& name,
-                                            VolumeId volume_id);
+                                            VolumeId volume_id, VolumeCheck check);
 
 // Has one volume verified again, after a sign of a restore that its host could have invented.
 absl::Status RevokeVerification(const ControllerContext& context, const pb::VolumeLayout& layout);

@@ -15,6 +15,7 @@
 #include "policy/salvage.h"
 #include "policy/serial_assignment.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_catalog.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -53,34 +54,6 @@ absl::Status WaitForRestoreDetection(const ControllerContext& context) {
     });
     if (status.ok() || GetMonotonicTime() >= deadline) return status;
   }
-}
-
-// Returns the volume that an earlier attempt of the request created, or nothing if `name` is free.
-absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const ControllerContext& context,
-                                                                  const std::string& name,
-                                                                  uint64_t request_id) {
-  SW_RETURN_IF_ERROR(context.cache.CheckReady());
-  // Runs first, since the record of a restore ends the wait, and then fails the read.
-  const absl::Status name_status = WaitForRestoreDetection(context);
-  const absl::StatusOr<pb::VolumeRecord> volume = context.store.ReadVolume(name);
-  if (absl::IsNotFound(volume.status())) {
-    SW_RETURN_IF_ERROR(name_status);
-    return std::nullopt;
-  }
-  SW_RETURN_IF_ERROR(volume.status());
-  if (!WasRequestApplied(*volume, request_id)) return MakeExistsError(name);
-  SW_RETURN_IF_ERROR(LabelCommittedVolume(context, *volume));
-  return std::optional(*volume);
-}
-
-pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes, int replica_count) {
-  pb::VolumeLayout layout;
-  layout.set_volume_id(GenerateId(GetThreadRandom()));
-  layout.set_name(name);
-  layout.set_size_bytes(size_bytes);
-  SetReplicaCount(layout, replica_count);
-  InitializeDiskSerial(layout);
-  return layout;
 }
 
 void DiscardReplicas(const ControllerContext& context, const pb::VolumeLayout& layout) {
@@ -200,14 +173,42 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
                        .volume = request.name(),
                        .server = source.location.server(),
                        .detail = "into " + request.new_name(),
-                       .actor = context.actor});
+                       .actor = context.actor},
+                      /*has_data=*/true);
 }
 
 }  // namespace
 
+absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const ControllerContext& context,
+                                                                  const std::string& name,
+                                                                  uint64_t request_id) {
+  SW_RETURN_IF_ERROR(context.cache.CheckReady());
+  // Runs first, since the record of a restore ends the wait, and then fails the read.
+  const absl::Status name_status = WaitForRestoreDetection(context);
+  const absl::StatusOr<pb::VolumeRecord> volume = context.store.ReadVolume(name);
+  if (absl::IsNotFound(volume.status())) {
+    SW_RETURN_IF_ERROR(name_status);
+    return std::nullopt;
+  }
+  SW_RETURN_IF_ERROR(volume.status());
+  if (!WasRequestApplied(*volume, request_id)) return MakeExistsError(name);
+  SW_RETURN_IF_ERROR(LabelCommittedVolume(context, *volume));
+  return std::optional(*volume);
+}
+
+pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes, int replica_count) {
+  pb::VolumeLayout layout;
+  layout.set_volume_id(GenerateId(GetThreadRandom()));
+  layout.set_name(name);
+  layout.set_size_bytes(size_bytes);
+  SetReplicaCount(layout, replica_count);
+  InitializeDiskSerial(layout);
+  return layout;
+}
+
 absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
                                               const pb::VolumeLayout& layout, uint64_t request_id,
-                                              const EventFields& event) {
+                                              const EventFields& event, bool has_data) {
   bool is_repeated = false;  // Then the cache may lack a deletion.
   const auto stored = context.store.UpdateValue(MakeVolumeKey(layout.name()), [&](Transaction& transaction) {
     if (transaction.value.has_volume()) {
@@ -219,7 +220,7 @@ absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
     pb::VolumeRecord& volume = *transaction.value.mutable_volume() =
         MakeVolumeRecord(layout, GetUnixMilliseconds());
     volume.set_restore_id(context.cache.GetRestoreId());
-    if (layout.replicas_size() == 1) volume.set_unused_assignment_sequence(1);  // A salvaged volume has data.
+    if (has_data) volume.set_unused_assignment_sequence(1);
     if (std::exchange(is_repeated, true)) context.cache.SynchronizeWithEtcd();
     SW_RETURN_IF_ERROR(FollowDeletions(context, request_id, transaction));
     RememberRequest(volume, request_id);
@@ -272,6 +273,11 @@ absl::StatusOr<admin::SalvageVolumeReply> SalvageVolume(const ControllerContext&
       *reply.mutable_warning() += fmt::format("; a later copy may be on {}, so keep {} while that can return",
                                               fmt::join(source.unlisted_servers, " or "), request.name());
     }
+    SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
+    if (UsesSnapshots(original))
+      *reply.mutable_warning() +=
+          fmt::format("; the snapshots stay with {}, and are not copied", request.name());
+    if (IsBeingReverted(original)) *reply.mutable_warning() += "; it may be partly reverted";
     if (!request.allow_data_loss())
       return absl::FailedPreconditionError(reply.warning() + "; use --allow-data-loss to proceed");
     SW_ASSIGN_OR_RETURN(volume, CopyStaleReplica(context, request, source));

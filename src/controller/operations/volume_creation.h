@@ -12,9 +12,15 @@ absl::StatusOr<pb::admin::Volume> CreateVolume(const ControllerContext& context,
 absl::StatusOr<pb::admin::SalvageVolumeReply> SalvageVolume(const ControllerContext& context,
                                                             const pb::admin::SalvageVolumeRequest& request);
 
+// Returns the volume that an earlier attempt of the request created, or nothing if `name` is free.
+absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const ControllerContext& context,
+                                                                  const std::string& name,
+                                                                  uint64_t request_id);
+pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes, int replica_count);
+
 // Stores the record of a new volume whose replicas exist, or discards them if the name is in use.
 absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
                                               const pb::VolumeLayout& layout, uint64_t request_id,
-                                              const EventFields& event);
+                                              const EventFields& event, bool has_data = false);
 
 }  // namespace sidewinder

@@ -16,6 +16,7 @@
 #include "policy/owner_suspension.h"
 #include "policy/ownership.h"
 #include "policy/restore_progress.h"
+#include "policy/snapshot_catalog.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -73,7 +74,7 @@ absl::Status HoldForScrub(const ControllerContext& context, pb::VolumeRecord& vo
   volume.set_hold_until_unix_milliseconds(GetUnixMilliseconds() + kScrubHoldMilliseconds);
   if (volume.is_repair()) return absl::OkStatus();
   const auto host =
-      Placer(topology, context.policy.overcommit_ratio, GetThreadRandom()).ChooseRepairHost(volume.layout());
+      Placer(topology, context.policy.overcommit_ratio, GetThreadRandom()).ChooseRepairHost(volume);
   if (!host) return absl::FailedPreconditionError("no host is up to run the scrub");
   return AssignHost(volume, *host, AttachKind::kRepair, GetUnixMilliseconds());
 }
@@ -101,6 +102,49 @@ absl::StatusOr<pb::VolumeRecord> CommitScrubResult(const ControllerContext& cont
   if (layout.has_mismatch() || volume.layout().has_mismatch())
     DeliverAssignments(context, volume).IgnoreError();
   return volume;
+}
+
+absl::Status DeleteVolumeIf(const ControllerContext& context, const admin::DeleteVolumeRequest& request,
+                            VolumeCheck check) {
+  SW_ASSIGN_OR_RETURN(const bool is_deleted,
+                      DeleteUnverifiedVolume(context, request.name(), request.volume_id(), check));
+  if (is_deleted) return absl::OkStatus();
+  const auto is_selected = [&](const pb::VolumeRecord& volume) {
+    return (request.volume_id() == 0 || request.volume_id() == volume.layout().volume_id()) &&
+           !WasRequestApplied(volume, request.request_id());
+  };
+  const auto erase_record = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    if (!is_selected(volume)) return absl::OkStatus();
+    if (const std::string host = GetGuestHost(volume); !host.empty()) {
+      return absl::FailedPreconditionError(
+          fmt::format("volume {} is attached to {}; detach it first", request.name(), host));
+    }
+    SW_RETURN_IF_ERROR(check(volume));
+    for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
+      transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
+    for (pb::Tombstone& tombstone : transaction.tombstones) tombstone.set_is_volume_deleted(true);
+    transaction.events.push_back(MakeEvent({.kind = "volume_deleted",
+                                            .volume = request.name(),
+                                            .detail = DescribeDeletedVolume(volume.layout().volume_id()),
+                                            .actor = context.actor}));
+    transaction.value.clear_record();
+    return absl::OkStatus();
+  };
+  const auto delete_volume = [&]() -> absl::Status {
+    SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
+    // A search may still find the requested volume, and give it this name or another.
+    if (request.volume_id() != 0 && request.volume_id() != volume.layout().volume_id())
+      return context.cache.ReadIndex(
+          [](const FleetIndex& index) { return CheckSearchEnded(index.topology()); });
+    if (!is_selected(volume)) return absl::OkStatus();
+    SW_RETURN_IF_ERROR(check(volume));
+    RememberRequest(volume, request.request_id());
+    SW_RETURN_IF_ERROR(EndRepairAttachment(context, request.name()));
+    SW_RETURN_IF_ERROR(LogDeletion(context, volume));
+    return context.store.UpdateVolume(volume.layout(), erase_record).status();
+  };
+  const absl::Status status = delete_volume();
+  return absl::IsNotFound(status) && request.volume_id() != 0 ? absl::OkStatus() : status;
 }
 
 }  // namespace
@@ -133,43 +177,12 @@ absl::StatusOr<pb::VolumeRecord> ChangeLayout(const ControllerContext& context, 
 }
 
 absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteVolumeRequest& request) {
-  SW_ASSIGN_OR_RETURN(const bool is_deleted,
-                      DeleteUnverifiedVolume(context, request.name(), request.volume_id()));
-  if (is_deleted) return absl::OkStatus();
-  const auto is_selected = [&](const pb::VolumeRecord& volume) {
-    return (request.volume_id() == 0 || request.volume_id() == volume.layout().volume_id()) &&
-           !WasRequestApplied(volume, request.request_id());
-  };
-  const auto erase_record = [&](pb::VolumeRecord& volume, Transaction& transaction) {
-    if (!is_selected(volume)) return absl::OkStatus();
-    if (const std::string host = GetGuestHost(volume); !host.empty()) {
-      return absl::FailedPreconditionError(
-          fmt::format("volume {} is attached to {}; detach it first", request.name(), host));
-    }
-    for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
-      transaction.tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
-    for (pb::Tombstone& tombstone : transaction.tombstones) tombstone.set_is_volume_deleted(true);
-    transaction.events.push_back(MakeEvent({.kind = "volume_deleted",
-                                            .volume = request.name(),
-                                            .detail = DescribeDeletedVolume(volume.layout().volume_id()),
-                                            .actor = context.actor}));
-    transaction.value.clear_record();
-    return absl::OkStatus();
-  };
-  const auto delete_volume = [&]() -> absl::Status {
-    SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(request.name()));
-    // A search may still find the requested volume, and give it this name or another.
-    if (request.volume_id() != 0 && request.volume_id() != volume.layout().volume_id())
-      return context.cache.ReadIndex(
-          [](const FleetIndex& index) { return CheckSearchEnded(index.topology()); });
-    if (!is_selected(volume)) return absl::OkStatus();
-    RememberRequest(volume, request.request_id());
-    SW_RETURN_IF_ERROR(EndRepairAttachment(context, request.name()));
-    SW_RETURN_IF_ERROR(LogDeletion(context, volume));
-    return context.store.UpdateVolume(volume.layout(), erase_record).status();
-  };
-  const absl::Status status = delete_volume();
-  return absl::IsNotFound(status) && request.volume_id() != 0 ? absl::OkStatus() : status;
+  return DeleteVolumeIf(context, request, CheckNoSnapshots);
+}
+
+absl::Status DeleteVolumeAndSnapshots(const ControllerContext& context,
+                                      const admin::DeleteVolumeRequest& request) {
+  return DeleteVolumeIf(context, request, [](const pb::VolumeRecord&) { return absl::OkStatus(); });
 }
 
 absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,

@@ -14,6 +14,8 @@ absl::StatusOr<pb::VolumeRecord> ChangeLayout(const ControllerContext& context, 
                                               uint64_t request_id, const RecordStore::VolumeMutation& mutate);
 
 absl::Status DeleteVolume(const ControllerContext& context, const pb::admin::DeleteVolumeRequest& request);
+absl::Status DeleteVolumeAndSnapshots(const ControllerContext& context,
+                                      const pb::admin::DeleteVolumeRequest& request);
 absl::StatusOr<pb::admin::Volume> MoveVolume(const ControllerContext& context,
                                              const pb::admin::MoveVolumeRequest& request);
 absl::StatusOr<pb::admin::Volume> ResizeVolume(const ControllerContext& context,

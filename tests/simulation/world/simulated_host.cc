@@ -83,6 +83,20 @@ void SimulatedHost::ServeScrub(const pb::ScrubAttachmentRequest& request,
   attachment->product().ServeScrub(request, std::move(reply));
 }
 
+void SimulatedHost::ServeSnapshot(const pb::CreateSnapshotRequest& request,
+                                  ResultCallback<pb::CreateSnapshotReply> reply) {
+  SimulatedAttachment* attachment = FindAttachment(request.volume_id());
+  if (attachment == nullptr) return reply(absl::NotFoundError("the volume is not attached"));
+  attachment->product().CreateSnapshot(request, std::move(reply));
+}
+
+void SimulatedHost::ServeRevert(const pb::RevertAttachmentRequest& request,
+                                ResultCallback<pb::RevertAttachmentReply> reply) {
+  SimulatedAttachment* attachment = FindAttachment(request.volume_id());
+  if (attachment == nullptr) return reply(absl::NotFoundError("the volume is not attached"));
+  attachment->product().RevertToSnapshot(request, std::move(reply));
+}
+
 void SimulatedHost::EraseAttachment(VolumeId volume_id) {
   attachments_.erase(volume_id);
   state_files_.erase(volume_id);

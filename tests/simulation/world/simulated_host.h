@@ -30,6 +30,9 @@ class SimulatedHost final : public SimulatedNode {
   void ServeAssignment(const pb::ApplyAssignmentRequest& request, ResultCallback<pb::AttachmentStatus> reply);
   void ServeRemoval(const pb::RemoveAssignmentRequest& request, StatusCallback reply);
   void ServeScrub(const pb::ScrubAttachmentRequest& request, ResultCallback<pb::ScrubAttachmentReply> reply);
+  void ServeSnapshot(const pb::CreateSnapshotRequest& request, ResultCallback<pb::CreateSnapshotReply> reply);
+  void ServeRevert(const pb::RevertAttachmentRequest& request,
+                   ResultCallback<pb::RevertAttachmentReply> reply);
 
   void RequestHeartbeat();
   void EraseAttachment(VolumeId volume_id);

@@ -37,6 +37,12 @@ absl::Status SimulatedNodeTransport::SendCall(const NodeCall& call) {
       return call_host(&SimulatedHost::ServeRemoval);
     case NodeMethod::kScrubAttachment:
       return call_host(&SimulatedHost::ServeScrub);
+    case NodeMethod::kCreateSnapshot:
+      return call_host(&SimulatedHost::ServeSnapshot);
+    case NodeMethod::kRevertAttachment:
+      return call_host(&SimulatedHost::ServeRevert);
+    case NodeMethod::kDeleteSnapshot:
+      return call_server(&SimulatedServer::DeleteSnapshot);
     case NodeMethod::kApplyGrants:
       return call_server(&SimulatedServer::ServeGrants);
     case NodeMethod::kGetServerReport:

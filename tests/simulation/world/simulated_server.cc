@@ -435,6 +435,15 @@ pb::ListReplicasReply SimulatedServer::ListReplicas() const {
   return reply;
 }
 
+void SimulatedServer::ServeListing(const pb::ListReplicasRequest&,
+                                   ResultCallback<pb::ListReplicasReply> callback) {
+  pb::ListReplicasReply reply = ListReplicas();
+  if (!world_.config().controller_manages_snapshots) {
+    for (pb::StoredReplica& replica : *reply.mutable_replicas()) replica.clear_snapshots();
+  }
+  callback(std::move(reply));
+}
+
 pb::ServerRegistration SimulatedServer::GetRegistration() const {
   pb::ServerRegistration registration;
   registration.set_start_unix_microseconds(start_time_ / 1us);
@@ -450,6 +459,9 @@ void SimulatedServer::SendHeartbeat() {
   *heartbeat.mutable_registration() = GetRegistration();
   heartbeat.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
   *heartbeat.mutable_report() = GetReport();
+  if (!world_.config().controller_manages_snapshots) {
+    for (pb::DiskReport& disk : *heartbeat.mutable_report()->mutable_disks()) disk.clear_snapshots();
+  }
   for (const OpenDisk& disk : disks_) {
     for (const std::string& mark : disk.checked_marks) heartbeat.add_checked_marks()->ParseFromString(mark);
   }

@@ -64,10 +64,7 @@ class SimulatedServer final : public SimulatedNode {
   void ServeReport(const pb::GetServerReportRequest& /*request*/, ResultCallback<pb::ServerReport> callback) {
     callback(GetReport());
   }
-  void ServeListing(const pb::ListReplicasRequest& /*request*/,
-                    ResultCallback<pb::ListReplicasReply> callback) {
-    callback(ListReplicas());
-  }
+  void ServeListing(const pb::ListReplicasRequest& request, ResultCallback<pb::ListReplicasReply> callback);
 
   pb::ServerReport GetReport() const;
   pb::ListReplicasReply ListReplicas() const;

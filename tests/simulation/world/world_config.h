@@ -14,6 +14,8 @@ struct WorldConfig {
   int server_count = 2;
   int disks_per_server = 1;
   bool uses_grants = false;  // As with TLS, but without signatures.
+  // Otherwise servers hide their snapshots from the controller, and SnapshotTracker takes its role.
+  bool controller_manages_snapshots = false;
   int host_count = 2;
   int controller_count = 1;
   int volume_count = 1;

@@ -268,8 +268,8 @@ TEST(ReplicaCountTest, HostOfAnEarlierReleaseRepairsOnlyVolumesWithTwoReplicas) 
   fleet.topology.hosts["host0"] = host;
   std::mt19937_64 random(1);
   Placer placer(fleet.topology, 2, random);
-  EXPECT_EQ(placer.ChooseRepairHost(MakeTestVolume().layout()), "host0");
-  EXPECT_EQ(placer.ChooseRepairHost(MakeThreeReplicaVolume(0, 0, 1, 2).layout()), std::nullopt);
+  EXPECT_EQ(placer.ChooseRepairHost(MakeTestVolume()), "host0");
+  EXPECT_EQ(placer.ChooseRepairHost(MakeThreeReplicaVolume(0, 0, 1, 2)), std::nullopt);
 }
 
 }  // namespace

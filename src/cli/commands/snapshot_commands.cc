@@ -1,0 +1,242 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "cli/admin_client.h"
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "cli/volume_output.h"
+#include "proto/snapshot_admin.grpc.pb.h"
+
+namespace sidewinder {
+namespace {
+
+using pb::admin::Snapshot;
+using pb::admin::SnapshotRequest;
+using SnapshotStub = pb::admin::SnapshotService::Stub;
+
+constexpr char kSnapshotArgument[] = "SNAPSHOT";
+
+absl::StatusOr<SnapshotRequest> ParseSnapshotName(const std::string& text) {
+  const size_t separator = text.find('@');
+  if (separator == std::string::npos)
+    return absl::InvalidArgumentError(fmt::format("snapshot {:?} is not of the form VOLUME@NAME", text));
+  SnapshotRequest request;
+  request.set_name(text.substr(0, separator));
+  request.set_snapshot(text.substr(separator + 1));
+  SW_RETURN_IF_ERROR(ValidateName("snapshot", request.snapshot()));
+  return request;
+}
+
+std::string FormatSnapshotName(const Snapshot& snapshot) { return snapshot.volume() + "@" + snapshot.name(); }
+
+std::string FormatSnapshotServers(const Snapshot& snapshot) {
+  std::vector<std::string> servers(snapshot.servers().begin(), snapshot.servers().end());
+  for (const std::string& server : snapshot.unavailable_servers())
+    servers.push_back(server + "(unavailable)");
+  return FormatOptionalText(fmt::format("{}", fmt::join(servers, " ")));
+}
+
+// With --wait, updates `snapshot` until it `is_complete`.
+absl::Status WaitForSnapshot(const Arguments& arguments, AdminClient& client, const SnapshotRequest& request,
+                             bool (*is_complete)(const Snapshot&), Snapshot& snapshot) {
+  if (!arguments.IsGiven("--wait") || is_complete(snapshot)) return absl::OkStatus();
+  return WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
+    SW_ASSIGN_OR_RETURN(snapshot, client.Call(&SnapshotStub::GetSnapshot, request));
+    return Progress{.is_complete = is_complete(snapshot),
+                    .description = fmt::format("{} on {}", FormatSnapshotName(snapshot),
+                                               FormatSnapshotServers(snapshot))};
+  });
+}
+
+absl::Status RunSnapshotCreate(const Arguments& arguments, AdminClient& client) {
+  if (arguments.GetValues("VOLUME").size() > 1)
+    return absl::UnimplementedError("a snapshot of several volumes at one instant is not supported");
+  SnapshotRequest request;
+  request.set_name(arguments.GetText("VOLUME"));
+  request.set_snapshot(arguments.GetText("NAME"));
+  SW_ASSIGN_OR_RETURN(Snapshot snapshot, client.Call(&SnapshotStub::CreateSnapshot, request));
+  const auto is_ready = [](const Snapshot& current) { return current.state() == Snapshot::READY; };
+  SW_RETURN_IF_ERROR(WaitForSnapshot(arguments, client, request, is_ready, snapshot));
+  return PrintMessage(arguments, snapshot,
+                      fmt::format("Created snapshot {} on {}.", FormatSnapshotName(snapshot),
+                                  FormatSnapshotServers(snapshot)));
+}
+
+absl::Status RunSnapshotList(const Arguments& arguments, AdminClient& client) {
+  constexpr uint32_t kPageSize = 10'000;
+  pb::admin::ListSnapshotsRequest request;
+  request.set_volume(arguments.GetText("VOLUME"));
+  request.set_page_size(kPageSize);
+  Json document = Json::array();
+  std::vector<TableRow> rows = {{"VOLUME", "NAME", "STATE", "SIZE", "ALLOCATED", "CREATED"}};
+  do {
+    SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&SnapshotStub::ListSnapshots, request));
+    for (const Snapshot& snapshot : reply.snapshots()) {
+      if (arguments.IsGiven("--json")) {
+        document.push_back(ConvertMessageToJson(snapshot));
+        continue;
+      }
+      rows.push_back({snapshot.volume(), snapshot.name(),
+                      FormatState(arguments, Snapshot::State_Name(snapshot.state())),
+                      FormatSize(snapshot.size_bytes()), FormatSize(snapshot.allocated_bytes()),
+                      FormatUnixTime(snapshot.created_unix_milliseconds() * 1ms)});
+    }
+    request.set_page_token(reply.next_page_token());
+  } while (!request.page_token().empty());
+  return arguments.IsGiven("--json") ? PrintJson(document) : PrintLine(FormatTable(rows));
+}
+
+absl::Status RunSnapshotShow(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const SnapshotRequest request, ParseSnapshotName(arguments.GetText(kSnapshotArgument)));
+  SW_ASSIGN_OR_RETURN(const Snapshot snapshot, client.Call(&SnapshotStub::GetSnapshot, request));
+  std::vector<TableRow> rows = {{"Snapshot:", FormatSnapshotName(snapshot)},
+                                {"State:", FormatState(arguments, Snapshot::State_Name(snapshot.state()))},
+                                {"Size:", FormatSize(snapshot.size_bytes())},
+                                {"Allocated:", FormatSize(snapshot.allocated_bytes())},
+                                {"Created:", FormatUnixTime(snapshot.created_unix_milliseconds() * 1ms)},
+                                {"Copies:", FormatSnapshotServers(snapshot)}};
+  if (!snapshot.backfill_error().empty()) rows.push_back({"Backfill:", snapshot.backfill_error()});
+  if (snapshot.is_revert_target())
+    rows.push_back({"Revert:", snapshot.revert_error().empty() ? "in progress" : snapshot.revert_error()});
+  return PrintMessage(arguments, snapshot, FormatTable(rows));
+}
+
+// Returns the request for the snapshot on the command line, if it exists and --yes is given.
+absl::StatusOr<SnapshotRequest> ConfirmSnapshotCommand(const Arguments& arguments, AdminClient& client,
+                                                       const std::string& consequence) {
+  SW_ASSIGN_OR_RETURN(SnapshotRequest request, ParseSnapshotName(arguments.GetText(kSnapshotArgument)));
+  if (arguments.IsGiven("--yes")) return request;
+  SW_RETURN_IF_ERROR(client.Call(&SnapshotStub::GetSnapshot, request).status());
+  return absl::FailedPreconditionError(consequence + "; pass --yes to confirm");
+}
+
+absl::Status RunSnapshotDelete(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const SnapshotRequest request,
+                      ConfirmSnapshotCommand(arguments, client, "deleting a snapshot destroys its data"));
+  SW_RETURN_IF_ERROR(client.Call(&SnapshotStub::DeleteSnapshot, request).status());
+  return PrintConfirmation(arguments,
+                           fmt::format("Deleted snapshot {}.", arguments.GetText(kSnapshotArgument)));
+}
+
+absl::Status RunSnapshotRevert(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(
+      const SnapshotRequest request,
+      ConfirmSnapshotCommand(arguments, client, "a revert destroys the volume's present contents"));
+  SW_ASSIGN_OR_RETURN(Snapshot snapshot, client.Call(&SnapshotStub::RevertSnapshot, request));
+  const auto has_ended = [](const Snapshot& current) {
+    return !current.is_revert_target() || !current.revert_error().empty();
+  };
+  SW_RETURN_IF_ERROR(WaitForSnapshot(arguments, client, request, has_ended, snapshot));
+  if (!snapshot.revert_error().empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is partly reverted: {}", snapshot.volume(), snapshot.revert_error()));
+  }
+  return PrintMessage(
+      arguments, snapshot,
+      fmt::format("{} volume {} to snapshot {}.", snapshot.is_revert_target() ? "Reverting" : "Reverted",
+                  snapshot.volume(), snapshot.name()));
+}
+
+absl::Status RunVolumeClone(const Arguments& arguments, AdminClient& client) {
+  if (arguments.IsGiven("--from-snapshot") && arguments.IsGiven("--from-volume"))
+    return absl::InvalidArgumentError("--from-snapshot and --from-volume conflict; pass only one");
+  if (arguments.IsGiven("--servers"))
+    return absl::InvalidArgumentError("a clone starts on the servers of its source; omit --servers");
+  pb::admin::CloneVolumeRequest request;
+  request.set_name(arguments.GetText("NAME"));
+  request.set_source_volume(arguments.GetText("--from-volume"));
+  if (arguments.IsGiven("--from-snapshot")) {
+    SW_ASSIGN_OR_RETURN(const SnapshotRequest source,
+                        ParseSnapshotName(arguments.GetText("--from-snapshot")));
+    request.set_source_volume(source.name());
+    request.set_source_snapshot(source.snapshot());
+  }
+  if (arguments.IsGiven("--size")) request.set_size_bytes(arguments.GetBytes("--size"));
+  if (arguments.IsGiven("--replicas")) request.set_replica_count(arguments.GetInteger("--replicas"));
+  request.set_disk_serial(arguments.GetText("--serial"));
+  SW_ASSIGN_OR_RETURN(const pb::admin::Volume volume, client.Call(&SnapshotStub::CloneVolume, request));
+  return PrintVolume(arguments, volume,
+                     fmt::format("Created volume {} of {} on {}.", volume.name(),
+                                 FormatSize(volume.size_bytes()), FormatReplicas(volume)));
+}
+
+absl::Status RunVolumeDeleteWithSnapshots(const Arguments& arguments, AdminClient& client) {
+  pb::admin::VolumeRequest query;
+  query.set_name(arguments.GetText("NAME"));
+  SW_ASSIGN_OR_RETURN(const pb::admin::Volume volume, client.Call(&AdminStub::GetVolume, query));
+  pb::admin::DeleteVolumeRequest request;
+  request.set_name(volume.name());
+  request.set_volume_id(volume.volume_id());
+  SW_RETURN_IF_ERROR(client.Call(&SnapshotStub::DeleteVolumeAndSnapshots, request).status());
+  return PrintConfirmation(arguments, fmt::format("Deleted volume {} and its snapshots.", volume.name()));
+}
+
+Command DefineSnapshotCommand() {
+  const Parameter snapshot = MakePositional(kSnapshotArgument, "The snapshot, as VOLUME@NAME");
+  return {.name = "snapshot",
+          .help = "Manage snapshots",
+          .subcommands = {
+              {"create",
+               "Take a crash-consistent snapshot of a volume, attached or not",
+               BindAdminClient(RunSnapshotCreate),
+               {MakePositional("NAME", "Name of the snapshot"),
+                MakePositional("VOLUME", "Name of the volume").SetRepeated(),
+                MakeFlag("--wait", "Return when every replica has the snapshot"), MakeTimeoutOption()}},
+              {"list",
+               "List snapshots and their space",
+               BindAdminClient(RunSnapshotList),
+               {MakeOption("VOLUME", ValueType::kText, "Only snapshots of this volume")}},
+              {"show", "Show a snapshot and its copies", BindAdminClient(RunSnapshotShow), {snapshot}},
+              {"delete",
+               "Delete a snapshot; its clones stay",
+               BindAdminClient(RunSnapshotDelete),
+               {snapshot, MakeFlag("--yes", "Confirm the deletion")}},
+              {"revert",
+               "Give a detached volume the contents of one of its snapshots",
+               BindAdminClient(RunSnapshotRevert),
+               {snapshot, MakeFlag("--yes", "Confirm the loss of the present contents"),
+                MakeFlag("--wait", "Return when the volume can be attached"), MakeTimeoutOption()}},
+          }};
+}
+
+template <typename Entry>
+Entry& FindEntryByName(std::vector<Entry>& entries, const std::string& name) {
+  return *std::ranges::find(entries, name, &Entry::name);
+}
+
+void AddCloneOptions(Command& create) {
+  FindEntryByName(create.parameters, "--size").is_required = false;
+  create.help += ", or a clone";
+  create.parameters.push_back(MakeOption("--from-snapshot", ValueType::kText, "Clone this VOLUME@NAME"));
+  create.parameters.push_back(
+      MakeOption("--from-volume", ValueType::kText, "Clone this volume's present contents"));
+  create.run = [create_empty = create.run](const Arguments& arguments) {
+    if (arguments.IsGiven("--from-snapshot") || arguments.IsGiven("--from-volume"))
+      return BindAdminClient(RunVolumeClone)(arguments);
+    return arguments.IsGiven("--size") ? create_empty(arguments)
+                                       : absl::InvalidArgumentError("--size is required");
+  };
+}
+
+}  // namespace
+
+void AddSnapshotCommands(Command& root) {
+  Command& volume = FindEntryByName(root.subcommands, "volume");
+  AddCloneOptions(FindEntryByName(volume.subcommands, "create"));
+  Command& deletion = FindEntryByName(volume.subcommands, "delete");
+  deletion.parameters.push_back(
+      MakeFlag("--delete-snapshots", "Also delete its snapshots; their clones stay"));
+  deletion.run = [delete_volume = deletion.run](const Arguments& arguments) {
+    return arguments.IsGiven("--delete-snapshots") && arguments.IsGiven("--yes")
+               ? BindAdminClient(RunVolumeDeleteWithSnapshots)(arguments)
+               : delete_volume(arguments);
+  };
+  root.subcommands.insert(std::ranges::find(root.subcommands, "volume", &Command::name) + 1,
+                          DefineSnapshotCommand());
+}
+
+}  // namespace sidewinder

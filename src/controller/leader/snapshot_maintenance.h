@@ -1,0 +1,12 @@
+#pragma once
+
+#include "controller/context.h"
+
+namespace sidewinder {
+
+// Compares the catalog of volume `name` with its replicas, deletes the copies that it has ordered deleted,
+// and continues a revert. Blocks for a few seconds at most, so repeat it while ListOutdatedCatalogs returns
+// the volume.
+absl::Status MaintainSnapshots(const ControllerContext& context, const std::string& name);
+
+}  // namespace sidewinder

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "controller/context.h"
+#include "proto/snapshot_admin.pb.h"
+
+// The calls of proto/snapshot_admin.proto on existing volumes. They change records; the leader deletes the
+// copies and runs the reverts.
+namespace sidewinder {
+
+absl::StatusOr<pb::admin::Snapshot> CreateSnapshot(const ControllerContext& context,
+                                                   const pb::admin::SnapshotRequest& request);
+absl::Status DeleteSnapshot(const ControllerContext& context, const pb::admin::SnapshotRequest& request);
+absl::StatusOr<pb::admin::Snapshot> RevertSnapshot(const ControllerContext& context,
+                                                   const pb::admin::SnapshotRequest& request);
+absl::StatusOr<pb::admin::Snapshot> GetSnapshot(const ControllerContext& context,
+                                                const pb::admin::SnapshotRequest& request);
+absl::StatusOr<pb::admin::ListSnapshotsReply> ListSnapshots(const ControllerContext& context,
+                                                            const pb::admin::ListSnapshotsRequest& request);
+
+// Creates the snapshot of `request`, which is hidden if it has no name, and returns a record that has it.
+absl::StatusOr<pb::VolumeRecord> CutSnapshot(const ControllerContext& context,
+                                             const pb::admin::SnapshotRequest& request);
+// Removes the snapshot of `request_id` unless it is visible, and returns the result.
+absl::StatusOr<pb::VolumeRecord> RemoveTemporarySnapshot(const ControllerContext& context,
+                                                         const pb::VolumeLayout& layout, uint64_t request_id);
+
+}  // namespace sidewinder

@@ -1,0 +1,369 @@
+#include "policy/snapshot_catalog.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "base/units.h"
+#include "policy/layout_changes.h"
+#include "policy/owner_suspension.h"
+#include "policy/ownership.h"
+#include "protocol/messages.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr int kMaxClosedRequestCount = 32;
+
+// Returns null if there is none.
+template <typename Field, typename Value>
+pb::SnapshotRecord* FindMutableSnapshot(pb::VolumeRecord& volume, Field field, const Value& value) {
+  auto& snapshots = *volume.mutable_catalog()->mutable_snapshots();
+  const auto snapshot = std::ranges::find(snapshots, value, field);
+  return snapshot == snapshots.end() ? nullptr : &*snapshot;
+}
+
+template <typename List, typename Predicate>
+void EraseEntriesIf(List& list, Predicate matches) {
+  list.erase(std::remove_if(list.begin(), list.end(), matches), list.end());
+}
+
+void AddSnapshotTombstone(pb::VolumeRecord& volume, SnapshotId snapshot_id, uint64_t unix_milliseconds) {
+  if (snapshot_id == 0 || ContainsId(volume.layout().deleted_snapshot_ids(), snapshot_id)) return;
+  volume.mutable_layout()->add_deleted_snapshot_ids(snapshot_id);
+  volume.mutable_catalog()->clear_listings();
+  RaiseLayoutRevision(volume, unix_milliseconds);
+}
+
+void SetCutFields(const pb::VolumeRecord& volume, const pb::SnapshotDescription& cut,
+                  pb::SnapshotRecord& snapshot) {
+  snapshot.set_snapshot_id(cut.snapshot_id());
+  snapshot.set_size_bytes(std::min(cut.size_bytes(), volume.layout().size_bytes()));
+}
+
+void AppendIdToSnapshotName(pb::SnapshotRecord& snapshot) {
+  const std::string suffix = fmt::format("-{:016x}", snapshot.snapshot_id());
+  snapshot.set_name(snapshot.name().substr(0, kMaxNameLength - suffix.size()) + suffix);
+}
+
+// Of two snapshots with one name, the earlier one gets its id appended.
+void AdoptSnapshot(pb::VolumeRecord& volume, const pb::SnapshotDescription& description) {
+  pb::SnapshotRecord snapshot;
+  SetCutFields(volume, description, snapshot);
+  snapshot.set_name(ValidateName("snapshot", description.name()).ok() ? description.name() : "unnamed");
+  snapshot.set_request_id(description.request_id());
+  snapshot.set_created_unix_milliseconds(description.create_unix_microseconds() / 1000);
+  if (pb::SnapshotRecord* other = FindMutableSnapshot(volume, &pb::SnapshotRecord::name, snapshot.name())) {
+    const bool is_later = snapshot.created_unix_milliseconds() > other->created_unix_milliseconds();
+    AppendIdToSnapshotName(is_later && !IsSnapshotPending(*other) ? *other : snapshot);
+  }
+  auto& snapshots = *volume.mutable_catalog()->mutable_snapshots();
+  *snapshots.Add() = std::move(snapshot);
+  std::ranges::stable_sort(snapshots, {}, &pb::SnapshotRecord::created_unix_milliseconds);
+}
+
+// Returns the complete copies that are neither recorded nor being deleted, the latest cut first.
+std::vector<pb::SnapshotDescription> ListUnknownSnapshots(const pb::VolumeRecord& volume,
+                                                          const ReplicaListings& listings) {
+  const IdList& deleted_ids = volume.layout().deleted_snapshot_ids();
+  std::set<SnapshotId> known_ids(deleted_ids.begin(), deleted_ids.end());
+  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots())
+    known_ids.insert(snapshot.snapshot_id());
+  std::vector<pb::SnapshotDescription> unknown;
+  for (const auto& [replica_id, stored] : listings) {
+    for (const pb::SnapshotCopy& copy : stored.snapshots()) {
+      if (!stored.rolled_back() && IsCompleteCopy(copy) &&
+          known_ids.insert(copy.description().snapshot_id()).second)
+        unknown.push_back(copy.description());
+    }
+  }
+  std::ranges::stable_sort(unknown, std::greater(), [](const pb::SnapshotDescription& description) {
+    return std::pair(description.generation(), description.write_sequence());
+  });
+  return unknown;
+}
+
+void RecordUnknownSnapshots(pb::VolumeRecord& volume, const ReplicaListings& listings,
+                            uint64_t unix_milliseconds) {
+  // Either of two adopted cuts of one request may be the one that its caller got, so both stay.
+  IdList known_request_ids = volume.catalog().closed_request_ids();
+  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots())
+    known_request_ids.Add(snapshot.request_id());
+  for (const pb::SnapshotDescription& description : ListUnknownSnapshots(volume, listings)) {
+    if (description.is_hidden() || ContainsId(known_request_ids, description.request_id())) {
+      pb::CreateSnapshotReply cut;
+      *cut.mutable_description() = description;
+      RecordCut(volume, description.request_id(), cut, unix_milliseconds);
+    } else {
+      AdoptSnapshot(volume, description);
+    }
+  }
+}
+
+void UpdateSnapshotHolders(pb::VolumeRecord& volume, const ReplicaListings& listings) {
+  const auto replicas = ListStoredReplicas(volume);
+  const auto is_outdated = [&](uint32_t holder_id) {
+    return std::ranges::none_of(replicas, [&](const pb::ReplicaLocation* replica) {
+      return static_cast<uint32_t>(replica->replica_id()) == holder_id &&
+             !listings.contains(replica->replica_id());
+    });
+  };
+  std::map<SnapshotId, pb::SnapshotRecord*> snapshots;
+  for (pb::SnapshotRecord& snapshot : *volume.mutable_catalog()->mutable_snapshots()) {
+    EraseEntriesIf(*snapshot.mutable_holder_ids(), is_outdated);
+    snapshots[snapshot.snapshot_id()] = &snapshot;
+  }
+  std::map<SnapshotId, uint64_t> allocated_bytes;
+  for (const auto& [replica_id, stored] : listings) {
+    for (const pb::SnapshotCopy& copy : stored.snapshots()) {
+      const auto entry = snapshots.find(copy.description().snapshot_id());
+      if (entry == snapshots.end() || !IsCompleteCopy(copy) || stored.rolled_back()) continue;
+      entry->second->add_holder_ids(static_cast<uint32_t>(replica_id));
+      uint64_t& max_bytes = allocated_bytes[entry->first];
+      entry->second->set_allocated_bytes(max_bytes = std::max(max_bytes, copy.allocated_bytes()));
+    }
+  }
+  for (const auto& [snapshot_id, snapshot] : snapshots) std::ranges::sort(*snapshot->mutable_holder_ids());
+}
+
+// A replica with a copy that has to be deleted gets no entry, so that it is listed again.
+void UpdateCatalogListings(pb::VolumeRecord& volume, const ReplicaListings& listings) {
+  auto& entries = *volume.mutable_catalog()->mutable_listings();
+  EraseEntriesIf(entries, [&](const pb::SnapshotCatalog::Listing& entry) {
+    return listings.contains(entry.replica_id()) || FindReplica(volume, entry.replica_id()) == nullptr;
+  });
+  for (const auto& [replica_id, stored] : listings) {
+    uint64_t digest = 0;
+    uint64_t allocated_bytes = 0;
+    bool has_deleted_copy = false;
+    for (const pb::SnapshotCopy& copy : stored.snapshots()) {
+      if (IsCompleteCopy(copy)) digest ^= copy.description().snapshot_id();
+      allocated_bytes += copy.allocated_bytes();
+      has_deleted_copy |=
+          ContainsId(volume.layout().deleted_snapshot_ids(), copy.description().snapshot_id());
+    }
+    if (has_deleted_copy || FindReplica(volume, replica_id) == nullptr) continue;
+    pb::SnapshotCatalog::Listing& entry = *entries.Add();
+    entry.set_replica_id(replica_id);
+    entry.set_digest(digest);
+    entry.set_allocated_mib(AlignUp(allocated_bytes, kMiB) / kMiB);
+  }
+  std::ranges::sort(entries, {}, &pb::SnapshotCatalog::Listing::replica_id);
+}
+
+// Only etcd and the labels count, since a host must not be able to order a revert.
+void AdoptRevert(const pb::VolumeRecord& stored, const FoundVolume& found, pb::VolumeRecord& rebuilt,
+                 uint64_t unix_milliseconds) {
+  const bool is_label_later = found.latest_label.layout_revision() > stored.layout().revision();
+  SnapshotId snapshot_id =
+      is_label_later ? found.latest_label.revert_snapshot_id() : stored.layout().revert_snapshot_id();
+  // No guest is attached until a revert has ended.
+  if (!rebuilt.is_repair() && found.FindServingAttachment(rebuilt.owner_host()) != nullptr) snapshot_id = 0;
+  rebuilt.mutable_layout()->set_revert_snapshot_id(snapshot_id);
+  if (snapshot_id == 0 && !rebuilt.has_catalog()) return;
+  pb::SnapshotCatalog& catalog = *rebuilt.mutable_catalog();
+  catalog.set_revert_snapshot_id(snapshot_id);
+  catalog.clear_revert_error();
+  if (snapshot_id != 0) {
+    catalog.clear_revert_label_replica_ids();
+    rebuilt.mutable_session()->clear_unwritten_assignment_sequence();
+    ApplyDetachRequest(rebuilt, /*host=*/"", /*request_id=*/0, unix_milliseconds);
+    return;
+  }
+  for (const auto& [replica_id, replica] : found.replicas) {
+    if (replica.label.revert_snapshot_id() == 0) continue;
+    SetIdPresent(*catalog.mutable_revert_label_replica_ids(), replica_id, true);
+    if (GetGuestHost(rebuilt).empty()) catalog.set_revert_snapshot_id(replica.label.revert_snapshot_id());
+  }
+}
+
+}  // namespace
+
+bool IsSnapshotExpired(const pb::SnapshotRecord& snapshot, uint64_t unix_milliseconds) {
+  const auto [earlier, later] = std::minmax({snapshot.created_unix_milliseconds(), unix_milliseconds});
+  return !IsSnapshotVisible(snapshot) && later - earlier > kSnapshotRequestLifetime / 1ms;
+}
+
+absl::StatusOr<const pb::SnapshotRecord*> FindSnapshotByName(const pb::VolumeRecord& volume,
+                                                             const std::string& name) {
+  SW_RETURN_IF_ERROR(ValidateName("snapshot", name));
+  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
+    if (snapshot.name() == name && IsSnapshotVisible(snapshot)) return &snapshot;
+  }
+  return MakeNotFoundError("snapshot", volume.layout().name() + "@" + name);
+}
+
+const pb::SnapshotRecord* FindSnapshotByRequest(const pb::VolumeRecord& volume, uint64_t request_id) {
+  const auto& snapshots = volume.catalog().snapshots();
+  const auto snapshot = std::ranges::find(snapshots, request_id, &pb::SnapshotRecord::request_id);
+  return snapshot == snapshots.end() ? nullptr : &*snapshot;
+}
+
+absl::Status CheckNotReverting(const pb::VolumeRecord& volume) {
+  if (!IsBeingReverted(volume)) return absl::OkStatus();
+  const std::string& error = volume.catalog().revert_error();
+  return absl::FailedPreconditionError(
+      error.empty()
+          ? fmt::format("volume {} is being reverted; wait until that has ended", volume.layout().name())
+          : fmt::format("volume {} is partly reverted ({}); repeat the revert, or choose another snapshot",
+                        volume.layout().name(), error));
+}
+
+absl::Status CheckNoSnapshots(const pb::VolumeRecord& volume) {
+  const auto snapshot_count = std::ranges::count_if(volume.catalog().snapshots(), IsSnapshotVisible);
+  if (snapshot_count == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("volume {} has snapshot_count={}; delete its snapshots first, or pass --delete-snapshots",
+                  volume.layout().name(), snapshot_count));
+}
+
+absl::Status BeginSnapshot(pb::VolumeRecord& volume, const std::string& name, uint64_t request_id,
+                           uint64_t unix_milliseconds) {
+  const auto& snapshots = volume.catalog().snapshots();
+  const pb::VolumeLayout& layout = volume.layout();
+  if (const auto other = std::ranges::find(snapshots, name, &pb::SnapshotRecord::name);
+      !name.empty() && other != snapshots.end()) {
+    return absl::AlreadyExistsError(
+        fmt::format("snapshot {}@{} {}", layout.name(), name,
+                    IsSnapshotPending(*other) ? "is being created" : "already exists"));
+  }
+  SW_RETURN_IF_ERROR(CheckNotReverting(volume));
+  if (snapshots.size() + layout.deleted_snapshot_ids_size() >= kMaxSnapshotCount) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "volume {} has {} snapshots, and {} whose deletion awaits a node; the limit for both is {}",
+        layout.name(), snapshots.size(), layout.deleted_snapshot_ids_size(), kMaxSnapshotCount));
+  }
+  pb::SnapshotRecord& snapshot = *volume.mutable_catalog()->add_snapshots();
+  snapshot.set_name(name);
+  snapshot.set_request_id(request_id);
+  snapshot.set_created_unix_milliseconds(unix_milliseconds);
+  return absl::OkStatus();
+}
+
+void RecordCut(pb::VolumeRecord& volume, uint64_t request_id, const pb::CreateSnapshotReply& cut,
+               uint64_t unix_milliseconds) {
+  const SnapshotId snapshot_id = cut.description().snapshot_id();
+  if (FindMutableSnapshot(volume, &pb::SnapshotRecord::snapshot_id, snapshot_id) != nullptr) return;
+  pb::SnapshotRecord* snapshot = FindMutableSnapshot(volume, &pb::SnapshotRecord::request_id, request_id);
+  if (snapshot == nullptr || !IsSnapshotPending(*snapshot) ||
+      cut.description().generation() != volume.generation() ||
+      ContainsId(volume.layout().deleted_snapshot_ids(), snapshot_id))
+    return AddSnapshotTombstone(volume, snapshot_id, unix_milliseconds);
+  SetCutFields(volume, cut.description(), *snapshot);
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    if (ContainsId(cut.confirmed_replica_ids(), replica.replica_id()))
+      snapshot->add_holder_ids(static_cast<uint32_t>(replica.replica_id()));
+  }
+  volume.mutable_catalog()->clear_listings();
+}
+
+void RemoveSnapshotsIf(pb::VolumeRecord& volume, absl::FunctionRef<bool(const pb::SnapshotRecord&)> matches,
+                       uint64_t unix_milliseconds) {
+  if (!volume.has_catalog()) return;
+  IdList& closed_ids = *volume.mutable_catalog()->mutable_closed_request_ids();
+  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
+    if (!matches(snapshot)) continue;
+    AddSnapshotTombstone(volume, snapshot.snapshot_id(), unix_milliseconds);
+    SetIdPresent(closed_ids, snapshot.request_id(), true);
+    if (closed_ids.size() > kMaxClosedRequestCount) closed_ids.erase(closed_ids.begin());
+  }
+  EraseEntriesIf(*volume.mutable_catalog()->mutable_snapshots(), matches);
+}
+
+absl::Status RemoveNamedSnapshot(pb::VolumeRecord& volume, const std::string& name,
+                                 uint64_t unix_milliseconds) {
+  SW_ASSIGN_OR_RETURN(const pb::SnapshotRecord* snapshot, FindSnapshotByName(volume, name));
+  if (snapshot->snapshot_id() == volume.catalog().revert_snapshot_id()) return CheckNotReverting(volume);
+  RemoveSnapshotsIf(
+      volume, [&](const pb::SnapshotRecord& other) { return other.name() == name; }, unix_milliseconds);
+  return absl::OkStatus();
+}
+
+void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings,
+                           uint64_t unix_milliseconds) {
+  RecordUnknownSnapshots(volume, listings, unix_milliseconds);
+  if (!volume.has_catalog()) return;
+  UpdateSnapshotHolders(volume, listings);
+  UpdateCatalogListings(volume, listings);
+}
+
+void DropSnapshotTombstones(pb::VolumeRecord& volume, const ReplicaListings& listings,
+                            uint64_t unix_milliseconds) {
+  std::set<SnapshotId> stored_ids;
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    const auto listing = listings.find(replica.replica_id());
+    if (listing == listings.end()) return;
+    for (const pb::SnapshotCopy& copy : listing->second.snapshots())
+      stored_ids.insert(copy.description().snapshot_id());
+  }
+  IdList& deleted_ids = *volume.mutable_layout()->mutable_deleted_snapshot_ids();
+  const int previous_count = deleted_ids.size();
+  EraseEntriesIf(deleted_ids, [&](SnapshotId snapshot_id) { return !stored_ids.contains(snapshot_id); });
+  if (deleted_ids.size() != previous_count) RaiseLayoutRevision(volume, unix_milliseconds);
+}
+
+absl::Status BeginRevert(pb::VolumeRecord& volume, SnapshotId snapshot_id, uint64_t unix_milliseconds) {
+  if (const std::string host = GetGuestHost(volume); !host.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is attached to {}; detach it first", volume.layout().name(), host));
+  }
+  pb::SnapshotCatalog& catalog = *volume.mutable_catalog();
+  if (std::ranges::any_of(catalog.snapshots(), IsSnapshotPending)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "a snapshot of volume {} is being created; wait until that has ended", volume.layout().name()));
+  }
+  catalog.set_revert_snapshot_id(snapshot_id);
+  catalog.clear_revert_error();
+  catalog.clear_revert_label_replica_ids();
+  volume.mutable_layout()->set_revert_snapshot_id(snapshot_id);
+  volume.mutable_session()->clear_unwritten_assignment_sequence();  // Its repair attachment writes.
+  RaiseLayoutRevision(volume, unix_milliseconds);
+  return absl::OkStatus();
+}
+
+void FinishRevertCopy(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+  volume.mutable_layout()->clear_revert_snapshot_id();
+  for (const pb::ReplicaLocation& replica : volume.layout().replicas())
+    volume.mutable_catalog()->add_revert_label_replica_ids(replica.replica_id());
+  RaiseLayoutRevision(volume, unix_milliseconds);
+}
+
+// A restore of etcd would repeat a revert that the latest label names, over whatever a guest has written
+// since.
+void RecordRevertLabels(pb::VolumeRecord& volume, const IdList& labelled_ids) {
+  if (volume.layout().revert_snapshot_id() != 0) return;
+  IdList& replica_ids = *volume.mutable_catalog()->mutable_revert_label_replica_ids();
+  EraseEntriesIf(replica_ids, [&](ReplicaId replica_id) {
+    return ContainsId(labelled_ids, replica_id) || FindReplica(volume, replica_id) == nullptr;
+  });
+  const auto is_member = [&](ReplicaId replica_id) {
+    return IsInSync(volume.membership(), replica_id) &&
+           !ContainsId(volume.layout().lost_replica_ids(), replica_id);
+  };
+  if (std::ranges::none_of(replica_ids, is_member)) volume.mutable_catalog()->clear_revert_snapshot_id();
+}
+
+void AdoptSnapshots(const pb::VolumeRecord& stored, const FoundVolume& found, pb::VolumeRecord& rebuilt,
+                    uint64_t unix_milliseconds) {
+  // The layout may be a host's, which must not be able to delete snapshots.
+  *rebuilt.mutable_layout()->mutable_deleted_snapshot_ids() = stored.layout().deleted_snapshot_ids();
+  ReplicaListings listings;
+  bool is_complete = true;
+  for (const pb::ReplicaLocation* replica : ListStoredReplicas(rebuilt)) {
+    const auto entry = found.replicas.find(replica->replica_id());
+    is_complete &= entry != found.replicas.end() && !entry->second.is_rolled_back;
+    if (entry == found.replicas.end()) continue;
+    *listings[entry->first].mutable_snapshots() = entry->second.snapshots;
+    listings[entry->first].set_rolled_back(entry->second.is_rolled_back);
+  }
+  if (rebuilt.has_catalog()) {
+    UpdateSnapshotHolders(rebuilt, listings);
+    // A pending creation may have succeeded with any of its cuts, and a snapshot without a copy was deleted.
+    EraseEntriesIf(*rebuilt.mutable_catalog()->mutable_snapshots(), [&](const pb::SnapshotRecord& snapshot) {
+      return IsSnapshotPending(snapshot) || (is_complete && snapshot.holder_ids().empty());
+    });
+  }
+  ApplySnapshotListings(rebuilt, listings, unix_milliseconds);
+  AdoptRevert(stored, found, rebuilt, unix_milliseconds);
+}
+
+}  // namespace sidewinder

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+
+#include "absl/functional/function_ref.h"
+#include "base/time.h"
+#include "policy/found_volume.h"
+#include "policy/topology.h"
+
+// The transitions of VolumeRecord.catalog. Those that take `unix_milliseconds` may raise the layout's
+// revision; send the owner the result. See journal/snapshot-records.md.
+namespace sidewinder {
+
+// Of one volume, with those whose deletion is unfinished, so that no deletion is ever refused.
+inline constexpr int kMaxSnapshotCount = 250;
+// After this time, the leader removes an unfinished creation or a hidden snapshot.
+inline constexpr Duration kSnapshotRequestLifetime = 60s;
+
+// What the servers have listed, for the replicas whose server has answered.
+using ReplicaListings = std::map<ReplicaId, pb::StoredReplica>;
+
+// False for a hidden snapshot, and until the cut is recorded.
+inline bool IsSnapshotVisible(const pb::SnapshotRecord& snapshot) {
+  return snapshot.snapshot_id() != 0 && !snapshot.name().empty();
+}
+inline bool IsSnapshotPending(const pb::SnapshotRecord& snapshot) { return snapshot.snapshot_id() == 0; }
+inline bool IsBeingReverted(const pb::VolumeRecord& volume) {
+  return volume.catalog().revert_snapshot_id() != 0;
+}
+// True if the volume's owner and servers must support snapshots.
+inline bool UsesSnapshots(const pb::VolumeRecord& volume) { return !volume.catalog().snapshots().empty(); }
+
+bool IsSnapshotExpired(const pb::SnapshotRecord& snapshot, uint64_t unix_milliseconds);
+absl::StatusOr<const pb::SnapshotRecord*> FindSnapshotByName(const pb::VolumeRecord& volume,
+                                                             const std::string& name);
+// Returns null if there is none.
+const pb::SnapshotRecord* FindSnapshotByRequest(const pb::VolumeRecord& volume, uint64_t request_id);
+
+// Both return FailedPrecondition with the corrective action.
+absl::Status CheckNotReverting(const pb::VolumeRecord& volume);
+absl::Status CheckNoSnapshots(const pb::VolumeRecord& volume);
+
+// Adds a pending snapshot. An empty `name` makes it hidden.
+absl::Status BeginSnapshot(pb::VolumeRecord& volume, const std::string& name, uint64_t request_id,
+                           uint64_t unix_milliseconds);
+// Completes the pending snapshot of `request_id`. Orders the deletion of the cut instead if the request has
+// ended, or if its owner has been superseded and may have lacked the latest writes.
+void RecordCut(pb::VolumeRecord& volume, uint64_t request_id, const pb::CreateSnapshotReply& cut,
+               uint64_t unix_milliseconds);
+// Removes every snapshot that `matches`, pending or not, and orders the deletion of its copies.
+void RemoveSnapshotsIf(pb::VolumeRecord& volume, absl::FunctionRef<bool(const pb::SnapshotRecord&)> matches,
+                       uint64_t unix_milliseconds);
+// Refuses the target of a revert.
+absl::Status RemoveNamedSnapshot(pb::VolumeRecord& volume, const std::string& name,
+                                 uint64_t unix_milliseconds);
+
+// Updates the holders, and records the complete copies that `volume` does not know, unless it shows that they
+// are unused. `listings` must have been read after `volume`.
+void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings,
+                           uint64_t unix_milliseconds);
+// Drops the orders to delete snapshots that no replica has. Requires that the owner had the layout before
+// `listings` were read.
+void DropSnapshotTombstones(pb::VolumeRecord& volume, const ReplicaListings& listings,
+                            uint64_t unix_milliseconds);
+
+// A revert has three steps: the copy, the removal of its target from the labels, and its end.
+absl::Status BeginRevert(pb::VolumeRecord& volume, SnapshotId snapshot_id, uint64_t unix_milliseconds);
+void FinishRevertCopy(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
+// `labelled_ids` have stored a label of `volume` since FinishRevertCopy.
+void RecordRevertLabels(pb::VolumeRecord& volume, const IdList& labelled_ids);
+
+// After a restore of etcd: gives `rebuilt`, which was derived from `stored`, the snapshots and the revert
+// that the servers hold.
+void AdoptSnapshots(const pb::VolumeRecord& stored, const FoundVolume& found, pb::VolumeRecord& rebuilt,
+                    uint64_t unix_milliseconds);
+
+}  // namespace sidewinder
