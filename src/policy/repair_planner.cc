@@ -138,7 +138,12 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   // A mirror also drops a retiring replica to make room for one that the volume lacks.
   const bool needs_room = IsLayoutFull(volume) && LacksReplica(volume) &&
                           std::ranges::all_of(health.replicas, &ReplicaAssessment::IsSource);
-  return HasRetiringReplica(volume) && !volume.layout().has_mismatch() &&
+  // One that has left the set may stay for long, as the source of a backfill.
+  const bool has_retiring_replica = std::ranges::any_of(volume.layout().replicas(), [&](const auto& replica) {
+    return replica.retiring() &&
+           (!UsesSnapshots(volume) || IsInSync(volume.membership(), replica.replica_id()));
+  });
+  return has_retiring_replica && !volume.layout().has_mismatch() &&
          (kept_source_count >= GetReplicaCount(volume.layout()) || needs_room);
 }
 

@@ -457,6 +457,7 @@ TEST_F(RestoreTest, LargestLabelFits) {
   EXPECT_LE(MakeReplicaLabel(layout, volume_, position_).ByteSizeLong(), 200);
   layout.set_disk_serial(std::string(20, 's'));
   layout.set_is_disk_serial_explicit(true);
+  layout.set_revert_snapshot_id(1);
   EXPECT_LE(MakeReplicaLabel(layout, volume_, position_).ByteSizeLong(), 256);
 }
 

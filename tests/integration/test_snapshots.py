@@ -1,0 +1,198 @@
+"""Snapshots and clones on real processes, with the test program that has their commands."""
+
+import json
+import os
+import re
+import urllib.request
+
+import pytest
+
+from case_helpers import get_released_executable
+from control_helpers import list_replica_servers, wait_for_control_plane, wait_until_settled
+from harness import BUILD_DIRECTORY, REPOSITORY_ROOT, CommandError, wait_until
+from harness.metrics import scrape_metrics
+from restore_helpers import (check_content, create_written_volume, restore_etcd, save_snapshot,
+                             wait_for_recovery, write_volume)
+from wire_clients import call_method
+
+PREVIEW_EXECUTABLE = BUILD_DIRECTORY / "bin/sidewinder-snapshot-preview"
+METHODS = re.findall(r"rpc (\w+)", (REPOSITORY_ROOT / "proto/snapshot_admin.proto").read_text())
+PERMISSION_DENIED = 7
+UNIMPLEMENTED = 12
+DATA_SIZE = 3 << 20
+
+
+@pytest.fixture
+def preview_cluster(start_cluster):
+    return start_cluster(executable=PREVIEW_EXECUTABLE, servers=4, disks_per_server=1,
+                         set=["controller.rebuild_delay=2s"])
+
+
+def list_call_codes(cluster, caller):
+    return {call_method(cluster, caller, "controller0", f"admin.SnapshotService/{method}", {})[0]
+            for method in METHODS}
+
+
+def create_snapshots(cluster, names):
+    """Creates vol0, and returns the contents of each snapshot and, under None, of the volume."""
+    data = bytearray(os.urandom(DATA_SIZE))
+    uri = create_written_volume(cluster, data)
+    contents = {}
+    for index, name in enumerate(names):
+        cluster.run("snapshot", "create", name, "vol0", "--wait")
+        contents[name] = bytes(data)
+        offset = (index << 20) + 512
+        data[offset:offset + 70144] = os.urandom(70144)
+        write_volume(uri, data[offset:offset + 70144], offset)
+    return {**contents, None: bytes(data)}
+
+
+def delete_volume(cluster, name, *options):
+    cluster.run("volume", "detach", name)
+    cluster.run("volume", "delete", name, "--yes", *options)
+
+
+def check_snapshots(cluster, contents):
+    """Reads each snapshot through a clone, once it is on exactly the servers of vol0."""
+    def are_ready():
+        servers = list_replica_servers(cluster.get_volume("vol0"))
+        return {snapshot["name"]: (snapshot["state"], sorted(snapshot["servers"]))
+                for snapshot in cluster.run_json("snapshot", "list")} == {
+                    name: ("ready", servers) for name in contents if name}
+
+    wait_for_control_plane(are_ready, "the snapshots are ready")
+    for name, data in contents.items():
+        source = ("--from-snapshot", f"vol0@{name}") if name else ("--from-volume", "vol0")
+        clone = f"clone-{os.urandom(4).hex()}"  # A restore of etcd can bring back a deleted one.
+        cluster.run("volume", "create", clone, *source)
+        check_content(cluster, data, clone)
+        assert cluster.run_json("volume", "scrub", clone)["mismatch_bytes"] == 0
+        delete_volume(cluster, clone)
+
+
+def test_shipped_program_has_no_snapshots(cluster):
+    for arguments in (("snapshot", "list"), ("volume", "create", "clone", "--from-volume", "vol0"),
+                      ("volume", "delete", "vol0", "--yes", "--delete-snapshots")):
+        assert cluster.run(*arguments, check=False).returncode == 2
+    cluster.create_volume("vol0", "1G")
+    cluster.executable = PREVIEW_EXECUTABLE  # The controller keeps running the shipped program.
+    for arguments in (("snapshot", "list"), ("snapshot", "create", "first", "vol0")):
+        assert cluster.run(*arguments, check=False).returncode == 1
+
+
+def test_snapshots_survive_a_move_a_rebuild_and_a_drain(preview_cluster):
+    cluster = preview_cluster
+    contents = create_snapshots(cluster, ["first", "second"])
+    cluster.run("volume", "move", "vol0", "--from", "server0", "--to", "server2", "--wait")
+    check_snapshots(cluster, contents)
+
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "kill", "server1")
+    wait_until_settled(cluster, lambda replica: replica["server"] != "server1")
+    cluster.run("server", "drain", "server2")
+    wait_until_settled(cluster, lambda replica: replica["server"] in ("server0", "server3"))
+    check_snapshots(cluster, contents)
+
+
+def test_restore_of_etcd_adopts_snapshots_and_clones(preview_cluster):
+    cluster = preview_cluster
+    contents = create_snapshots(cluster, ["deleted", "kept"])
+    save_snapshot(cluster)
+    cluster.run("snapshot", "delete", "vol0@deleted", "--yes")
+    del contents["deleted"]
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("snapshot", "create", "later", "vol0", "--wait")
+    contents["later"] = contents[None]
+    cluster.run("volume", "create", "child", "--from-snapshot", "vol0@kept")
+    wait_until(lambda: all(disk["report"]["snapshots"]["snapshot_count"] == 2
+                           for server in ("server0", "server1")
+                           for disk in cluster.run_json("server", "show", server)["disks"]),
+               "the deleted snapshot has no copy")
+    for uses_backup in (True, False):
+        restore_etcd(cluster, uses_backup)
+        wait_for_recovery(cluster)
+        check_snapshots(cluster, contents)
+    check_content(cluster, contents["kept"], "child")
+
+
+def test_clone_outlives_its_source_and_the_space_returns(preview_cluster):
+    cluster = preview_cluster
+    contents = create_snapshots(cluster, ["first", "second"])
+    wait_until(lambda: [snapshot["allocated_bytes"] > 0 for snapshot in cluster.run_json("snapshot", "list")]
+               == [True, True], "the snapshots' space is known")
+    allocated_bytes = cluster.run_json("snapshot", "show", "vol0@first")["allocated_bytes"]
+    assert allocated_bytes >= DATA_SIZE
+    controller = cluster.list_nodes()["controller0"]
+    metrics = scrape_metrics(controller["metrics_address"])
+    assert metrics['sidewinder_snapshot_allocated_bytes{volume="vol0",snapshot="first"}'] == allocated_bytes
+    dashboard_url = cluster.run_json("cluster", "up")["dashboard_url"].rstrip("/")
+    with urllib.request.urlopen(f"{dashboard_url}/snapshot?volume=vol0") as response:
+        assert json.load(response)["volume"]["snapshots"][0]["allocated_bytes"] == allocated_bytes
+
+    clone = cluster.run_json("volume", "create", "clone", "--from-snapshot", "vol0@second", "--size", "1G")
+    assert (clone["size_bytes"], clone["is_unused"]) == (1 << 30, False)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("snapshot", "revert", "vol0@first", "--yes", "--wait")
+    check_content(cluster, contents["first"])
+    delete_volume(cluster, "vol0", "--delete-snapshots")
+    check_content(cluster, contents["second"], "clone")
+    cluster.run("volume", "move", "clone", "--from", "server0", "--to", "server2", "--wait")
+    assert cluster.run_json("volume", "scrub", "clone")["mismatch_bytes"] == 0
+    delete_volume(cluster, "clone")
+    wait_until(lambda: cluster.run_json("status")["allocated_bytes"] == 0, "all space has returned")
+
+
+def test_snapshot_and_clone_with_a_frozen_server(preview_cluster):
+    cluster = preview_cluster
+    contents = create_snapshots(cluster, [])
+    cluster.run("fault", "freeze", "server1")
+    assert cluster.run_json("snapshot", "create", "first", "vol0")["servers"] == ["server0"]
+    cluster.run("volume", "create", "child", "--from-snapshot", "vol0@first")
+    check_content(cluster, contents[None], "child")
+    cluster.run("fault", "clear", "server1")
+    wait_until_settled(cluster)
+    check_snapshots(cluster, {"first": contents[None]})
+
+
+def test_refusals_name_their_cause_and_change_nothing(preview_cluster):
+    cluster = preview_cluster
+    contents = create_snapshots(cluster, ["first"])
+    clone = ("volume", "create", "clone")
+    for arguments, cause in ((("snapshot", "create", "first", "vol0"), "vol0@first already exists"),
+                             (("snapshot", "create", "a@b", "vol0"), "snapshot name .* is invalid"),
+                             (("snapshot", "create", "second", "absent"), "absent does not exist"),
+                             (("snapshot", "create", "second", "vol0", "vol0"), "several volumes"),
+                             (("snapshot", "list", "absent"), "absent does not exist"),
+                             (("snapshot", "show", "vol0"), "VOLUME@NAME"),
+                             (("snapshot", "delete", "vol0@absent", "--yes"), "vol0@absent does not exist"),
+                             (("snapshot", "delete", "vol0@first"), "--yes"),
+                             (("snapshot", "revert", "vol0@first", "--yes"), "is attached to host0"),
+                             ((*clone, "--from-snapshot", "vol0@"), "snapshot name .* is invalid"),
+                             ((*clone, "--from-snapshot", "vol0@absent"), "vol0@absent does not exist"),
+                             ((*clone, "--from-snapshot", "vol0@first", "--size", "1M"), "cannot be smaller"),
+                             ((*clone, "--from-volume", "vol0", "--size", "1M"), "cannot be smaller"),
+                             (clone, "--size is required"),
+                             (("volume", "create", "vol0", "--from-volume", "vol0"), "already exists"),
+                             (("volume", "delete", "vol0", "--yes"), "--delete-snapshots")):
+        with pytest.raises(CommandError, match=f"returned .*{cause}"):
+            cluster.run(*arguments)
+    assert list(cluster.list_volumes()) == ["vol0"]
+    check_snapshots(cluster, contents)
+
+    cluster.run("certificate", "issue", "cinder", "--role", "orchestrator", "--ca-directory",
+                cluster.directory / "ca", "--output-directory", cluster.directory / "orchestrator")
+    assert not list_call_codes(cluster, "orchestrator") & {PERMISSION_DENIED, UNIMPLEMENTED}
+    for caller in ("host0", "server0", "controller0"):
+        assert list_call_codes(cluster, caller) == {PERMISSION_DENIED}
+
+
+def test_nodes_of_an_earlier_release_are_named(start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1, executable=get_released_executable("bb4060c"))
+    create_written_volume(cluster, b"d" * 4096)
+    cluster.executable = PREVIEW_EXECUTABLE
+    for upgraded_node, old_node in (("controller0", "host0"), ("host0", "server0"), ("server0", "server1")):
+        cluster.run("cluster", "stop", upgraded_node)
+        cluster.run("cluster", "start", upgraded_node)
+        wait_until(lambda: f"{old_node} runs a release without snapshots" in cluster.run(
+            "snapshot", "create", "first", "vol0", check=False).stderr, f"{old_node} is named")
+    assert cluster.run_json("snapshot", "list") == []

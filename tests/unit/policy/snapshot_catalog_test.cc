@@ -1,0 +1,292 @@
+#include "base/units.h"
+#include "policy/layout_changes.h"
+#include "policy/redundancy.h"
+#include "policy/repair_planner.h"
+#include "policy/replica_loss.h"
+#include "policy/snapshot_health.h"
+#include "tests/unit/policy/test_fleet.h"
+
+namespace sidewinder {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Snapshot N is named "sN", and has the request id 100 + N. Replica N is on server N - 1.
+class SnapshotCatalogTest : public testing::Test {
+ protected:
+  SnapshotCatalogTest() {
+    for (int index = 0; index < 4; ++index)
+      EditServer(fleet_, index).mutable_registration()->set_supports_snapshots(true);
+    SetHostSupport(true);
+  }
+
+  void SetHostSupport(bool supports_snapshots) {
+    const auto host = std::make_shared<pb::HostRegistration>(*fleet_.topology.hosts["host0"]);
+    host->set_supports_snapshots(supports_snapshots);
+    fleet_.topology.hosts["host0"] = host;
+  }
+
+  pb::SnapshotDescription DescribeCut(SnapshotId snapshot_id) const {
+    pb::SnapshotDescription description;
+    description.set_snapshot_id(snapshot_id);
+    description.set_name("s" + std::to_string(snapshot_id));
+    description.set_request_id(100 + snapshot_id);
+    description.set_generation(volume_.generation());
+    description.set_create_unix_microseconds((kTestTime + snapshot_id) * 1000);
+    return description;
+  }
+
+  void StoreCopy(ReplicaId replica_id, const pb::SnapshotDescription& description) {
+    pb::SnapshotCopy& copy = *listings_[replica_id].add_snapshots();
+    *copy.mutable_description() = description;
+    copy.set_state(pb::SnapshotCopy::CONFIRMED);
+    copy.set_allocated_bytes(kGiB);
+    pb::SnapshotSummary& summary = *EditDisk(fleet_, replica_id - 1).mutable_snapshots();
+    if (summary.replica_ids().empty()) {
+      summary.add_replica_ids(replica_id);
+      summary.add_digests(0);
+      summary.add_allocated_mib(0);
+    }
+    summary.set_digests(0, summary.digests(0) ^ description.snapshot_id());
+    summary.set_allocated_mib(0, summary.allocated_mib(0) + 1024);
+    summary.set_snapshot_bytes(summary.snapshot_bytes() + kGiB);
+  }
+
+  void ReconcileCatalog() {
+    for (const auto& replica : volume_.layout().replicas()) listings_.try_emplace(replica.replica_id());
+    ApplySnapshotListings(volume_, listings_, kTestTime);
+  }
+
+  void AddSnapshot(SnapshotId snapshot_id, const std::vector<ReplicaId>& holder_ids) {
+    pb::CreateSnapshotReply cut;
+    *cut.mutable_description() = DescribeCut(snapshot_id);
+    ASSERT_TRUE(BeginSnapshot(volume_, cut.description().name(), 100 + snapshot_id, kTestTime).ok());
+    RecordCut(volume_, 100 + snapshot_id, cut, kTestTime);
+    for (const ReplicaId replica_id : holder_ids) StoreCopy(replica_id, cut.description());
+    ReconcileCatalog();
+  }
+
+  // Replica 3 replaces replica 1, and has no snapshot yet.
+  void FinishHeadMove() {
+    ASSERT_TRUE(AddReplacement(volume_, 1, MakeTestLocation(3, 2), kTestTime).ok());
+    *volume_.mutable_membership() = MakeMembership(0, 0, {2, 3});
+    volume_.clear_incomplete_replica_ids();
+    ReconcileCatalog();
+  }
+
+  const FleetSnapshot& GetFleet() {
+    fleet_.volumes = {std::make_shared<pb::VolumeRecord>(volume_)};
+    return fleet_;
+  }
+
+  std::vector<RepairStep::Kind> PlanStepKinds() {
+    std::vector<RepairStep::Kind> kinds;
+    for (const RepairStep& step : RepairPlanner({}, 1).PlanRepairs(GetFleet(), {}, kTestTime))
+      kinds.push_back(step.kind);
+    return kinds;
+  }
+
+  std::vector<std::string> ListNames() const {
+    std::vector<std::string> names;
+    for (const auto& snapshot : DescribeSnapshots(volume_, fleet_.topology)) names.push_back(snapshot.name());
+    return names;
+  }
+
+  std::string GetRefusal(double overcommit_ratio = 2) {
+    pb::VolumeRecord volume = volume_;
+    EXPECT_TRUE(BeginSnapshot(volume, "new", 99, kTestTime).ok());
+    return std::string(CheckNewSnapshot(volume, fleet_.topology, overcommit_ratio).message());
+  }
+
+  pb::VolumeRecord volume_ = MakeTestVolume();
+  FleetSnapshot fleet_ = MakeTestFleet(4, 1, {volume_});
+  ReplicaListings listings_;
+};
+
+TEST_F(SnapshotCatalogTest, VolumeWithoutSnapshotsGetsNoCatalog) {
+  ReconcileCatalog();
+  RemoveSnapshotsIf(volume_, IsSnapshotPending, kTestTime);
+  EXPECT_EQ(volume_.SerializeAsString(), MakeTestVolume().SerializeAsString());
+  EXPECT_THAT(ListOutdatedCatalogs(GetFleet(), kTestTime), testing::IsEmpty());
+}
+
+TEST_F(SnapshotCatalogTest, CutOfASupersededOwnerIsDeleted) {
+  pb::CreateSnapshotReply cut;
+  *cut.mutable_description() = DescribeCut(1);
+  ASSERT_TRUE(BeginSnapshot(volume_, "s1", 101, kTestTime).ok());
+  AttachTestHost(volume_, "host0");
+  RecordCut(volume_, 101, cut, kTestTime);
+  EXPECT_THAT(volume_.layout().deleted_snapshot_ids(), ElementsAre(1));
+  EXPECT_TRUE(IsSnapshotPending(*FindSnapshotByRequest(volume_, 101)));
+}
+
+TEST_F(SnapshotCatalogTest, UnknownCopyIsAdoptedUnlessItsRequestHasEnded) {
+  AddSnapshot(1, {1, 2});
+  ASSERT_TRUE(BeginSnapshot(volume_, "s2", 102, kTestTime).ok());
+  RemoveSnapshotsIf(volume_, IsSnapshotPending, kTestTime);
+  pb::SnapshotDescription second_cut = DescribeCut(1);
+  second_cut.set_snapshot_id(8);
+  pb::SnapshotDescription same_name = DescribeCut(16);
+  same_name.set_name("s1");
+  for (const auto& description : {DescribeCut(2), DescribeCut(4), second_cut, same_name})
+    StoreCopy(1, description);
+  EXPECT_EQ(ListOutdatedCatalogs(GetFleet(), kTestTime).size(), 1);
+  ReconcileCatalog();
+  EXPECT_THAT(ListNames(), ElementsAre("s1-0000000000000001", "s4", "s1"));
+  EXPECT_THAT(volume_.layout().deleted_snapshot_ids(), testing::UnorderedElementsAre(2, 8));
+}
+
+TEST_F(SnapshotCatalogTest, TombstoneStaysUntilEveryReplicaLacksTheCopy) {
+  AddSnapshot(1, {1, 2});
+  EXPECT_THAT(ListOutdatedCatalogs(GetFleet(), kTestTime), testing::IsEmpty());
+  ASSERT_TRUE(RemoveNamedSnapshot(volume_, "s1", kTestTime).ok());
+  DropSnapshotTombstones(volume_, {{1, {}}}, kTestTime);
+  DropSnapshotTombstones(volume_, {{1, {}}, {2, listings_[2]}}, kTestTime);
+  EXPECT_THAT(volume_.layout().deleted_snapshot_ids(), ElementsAre(1));
+  DropSnapshotTombstones(volume_, {{1, {}}, {2, {}}}, kTestTime);
+  EXPECT_THAT(volume_.layout().deleted_snapshot_ids(), testing::IsEmpty());
+}
+
+TEST_F(SnapshotCatalogTest, RecordIsBoundedAndNoDeletionIsRefused) {
+  const std::string prefix(kMaxNameLength - 3, 'n');
+  for (int index = 1; index <= kMaxSnapshotCount; ++index) {
+    pb::CreateSnapshotReply cut;
+    *cut.mutable_description() = DescribeCut(index);
+    for (const ReplicaId replica_id : {1, 2}) cut.add_confirmed_replica_ids(replica_id);
+    ASSERT_TRUE(BeginSnapshot(volume_, prefix + std::to_string(index), index, kTestTime).ok());
+    RecordCut(volume_, index, cut, kTestTime);
+  }
+  EXPECT_LT(volume_.ByteSizeLong(), 32 * kKiB);
+  for (int index = 1; index <= kMaxSnapshotCount; ++index) {
+    EXPECT_TRUE(absl::IsResourceExhausted(BeginSnapshot(volume_, "excess", 999, kTestTime)));
+    ASSERT_TRUE(RemoveNamedSnapshot(volume_, prefix + std::to_string(index), kTestTime).ok());
+  }
+  EXPECT_LT(volume_.layout().ByteSizeLong(), 4 * kKiB);  // The limit for a host's claim after a restore.
+}
+
+TEST_F(SnapshotCatalogTest, ReplacedReplicaStaysUntilTheOthersHoldEachSnapshot) {
+  AddSnapshot(1, {1, 2});
+  FinishHeadMove();
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
+  StoreCopy(3, DescribeCut(1));
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
+  ReconcileCatalog();
+  EditDisk(fleet_, 2).mutable_snapshots()->add_damaged_replica_ids(3);
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
+  EditDisk(fleet_, 2).mutable_snapshots()->clear_damaged_replica_ids();
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kRemoveRetired));
+}
+
+TEST_F(SnapshotCatalogTest, ReplicaWithAnUnknownSnapshotStays) {
+  FinishHeadMove();
+  StoreCopy(1, DescribeCut(1));
+  EXPECT_THAT(PlanStepKinds(), testing::Not(testing::Contains(RepairStep::Kind::kRemoveRetired)));
+}
+
+TEST_F(SnapshotCatalogTest, UnreachableLastCopyStaysWithoutARepairAttachment) {
+  AddSnapshot(1, {1});
+  FinishHeadMove();
+  fleet_.topology.server_presence_counts.erase("server0");
+  EXPECT_THAT(PlanStepKinds(), testing::IsEmpty());
+}
+
+TEST_F(SnapshotCatalogTest, ReplicaOutsideTheLayoutKeepsItsLastCopy) {
+  AddSnapshot(1, {1});
+  FinishHeadMove();
+  RemoveStaleReplica(volume_, 1, kTestTime);
+  listings_.erase(1);
+  ReconcileCatalog();
+  EXPECT_THAT(PlanStepKinds(), testing::IsEmpty());
+  ASSERT_TRUE(RemoveNamedSnapshot(volume_, "s1", kTestTime).ok());
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kRemoveRetired));
+}
+
+TEST_F(SnapshotCatalogTest, LastCopyBlocksAStopAndADeclarationOfLoss) {
+  AddSnapshot(1, {1});
+  const auto is_needed = [&](ReplicaId replica_id) {
+    const VolumeHealth health = AssessVolume(volume_, fleet_.topology);
+    IdList replica_ids;
+    replica_ids.Add(replica_id);
+    return std::pair(DependsOnServers(volume_, health, fleet_.topology, {GetServerName(replica_id - 1)}),
+                     AssessReplicaLoss(volume_, health, fleet_.topology, replica_ids) != LossRisk::kNone);
+  };
+  EXPECT_EQ(is_needed(1), std::pair(true, true));
+  EXPECT_EQ(is_needed(2), std::pair(false, false));
+  EXPECT_EQ(CountDegradedSnapshots(volume_, fleet_.topology), 1);
+  StoreCopy(2, DescribeCut(1));
+  ReconcileCatalog();
+  EXPECT_EQ(is_needed(1), std::pair(false, false));
+  EXPECT_EQ(CountDegradedSnapshots(volume_, fleet_.topology), 0);
+}
+
+TEST_F(SnapshotCatalogTest, RefusalsNameTheNodeOrTheLimit) {
+  EXPECT_EQ(GetRefusal(), "");
+  EditDisk(fleet_, 1).add_nonempty_replica_ids(2);
+  EditDisk(fleet_, 1).add_replica_allocated_mib(100 * 1024);
+  EXPECT_THAT(GetRefusal(0.15), HasSubstr("server1 cannot take another 100"));
+  EditDisk(fleet_, 1).set_capacity_bytes(200 * kGiB);
+  EditDisk(fleet_, 1).set_allocated_bytes(100 * kGiB);
+  EXPECT_THAT(GetRefusal(), HasSubstr("server1 would be over 95% full"));
+  EditDisk(fleet_, 1).set_allocated_bytes(171 * kGiB);
+  EXPECT_THAT(GetRefusal(), HasSubstr("server1 is over 85% full"));
+  EditServer(fleet_, 0).mutable_registration()->clear_supports_snapshots();
+  EXPECT_THAT(GetRefusal(), HasSubstr("server server0 runs a release without snapshots"));
+  SetHostSupport(false);
+  AttachTestHost(volume_, "host0");
+  EXPECT_THAT(GetRefusal(), HasSubstr("host host0 runs a release without snapshots"));
+}
+
+TEST_F(SnapshotCatalogTest, PlacementCountsSnapshotsAndAvoidsOldNodes) {
+  AddSnapshot(1, {1, 2});
+  std::mt19937_64 random;
+  Placer placer(fleet_.topology, /*overcommit_ratio=*/1, random);
+  EditServer(fleet_, 3).mutable_registration()->clear_supports_snapshots();
+  EditDisk(fleet_, 2).set_capacity_bytes(100 * kGiB);
+  PlacementRequest request = MakeReplacementRequest(volume_, 1);
+  request.excluded_servers = {"server0"};
+  EXPECT_FALSE(placer.PlaceReplica(request).ok());
+  EditDisk(fleet_, 2).set_capacity_bytes(101 * kGiB);
+  EXPECT_EQ(placer.PlaceReplica(request)->server(), "server2");
+  SetHostSupport(false);
+  EXPECT_EQ(placer.ChooseRepairHost(volume_), std::nullopt);
+
+  // Its head alone could not fill the disk.
+  pb::DiskReport& disk = EditDisk(fleet_, 0);
+  disk.set_capacity_bytes(100 * kGiB);
+  disk.set_allocated_bytes(90 * kGiB);
+  EXPECT_TRUE(placer.GetDiskSpace(*fleet_.topology.FindServer("server0"), disk).Exceeds(0.85, 100 * kGiB));
+}
+
+TEST_F(SnapshotCatalogTest, RevertBlocksGuestsUntilNoMembersLabelNamesIt) {
+  AddSnapshot(1, {1, 2});
+  ASSERT_TRUE(BeginRevert(volume_, 1, kTestTime).ok());
+  EXPECT_FALSE(RemoveNamedSnapshot(volume_, "s1", kTestTime).ok());
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
+  AttachTestHost(volume_, "host0", AttachKind::kRepair);
+  EXPECT_FALSE(IsUnwrittenSinceDetach(volume_));
+  FinishRevertCopy(volume_, kTestTime);
+  for (const ReplicaId replica_id : {1, 2}) {
+    EXPECT_FALSE(AssignHost(volume_, "host0", AttachKind::kTakeover, kTestTime).ok());
+    IdList labelled_ids;
+    labelled_ids.Add(replica_id);
+    RecordRevertLabels(volume_, labelled_ids);
+  }
+  AttachTestHost(volume_, "host0");
+  EXPECT_THAT(BeginRevert(volume_, 1, kTestTime).ToString(), HasSubstr("is attached to host0"));
+}
+
+TEST_F(SnapshotCatalogTest, RestoreTakesNoOrderFromAHostsLayout) {
+  AddSnapshot(1, {1, 2});
+  FoundVolume found;
+  for (const ReplicaId replica_id : {1, 2})
+    found.replicas[replica_id].snapshots = listings_[replica_id].snapshots();
+  pb::VolumeRecord rebuilt = volume_;
+  rebuilt.mutable_layout()->add_deleted_snapshot_ids(1);
+  rebuilt.mutable_layout()->set_revert_snapshot_id(1);
+  AdoptSnapshots(volume_, found, rebuilt, kTestTime);
+  EXPECT_EQ(rebuilt.SerializeAsString(), volume_.SerializeAsString());
+}
+
+}  // namespace
+}  // namespace sidewinder
