@@ -282,9 +282,12 @@ class DiskServiceImpl final : public DiskService {
           .capacity_bytes = report.capacity_bytes(),
           .background_bytes_per_second = group_.GetBackgroundLimit(report.bandwidth_bytes_per_second())};
       for (const auto& [replica_id, replica] : mounted_->replica_table.replicas()) {
-        sample.replicas.push_back({replica_id, replica->GetVolumeSize(),
-                                   mounted_->store->GetAllocatedBytes(replica_id), replica->traffic(),
-                                   replica->IsOpen()});
+        // A snapshot empties the head, and frees nothing.
+        const uint64_t inherited_bytes = mounted_->store->GetSnapshotStore().GetInheritedBytes(replica_id);
+        const uint64_t head_bytes = mounted_->store->GetAllocatedBytes(replica_id);
+        const uint64_t max_bytes = inherited_bytes + replica->GetVolumeSize();
+        sample.replicas.push_back(
+            {replica_id, max_bytes, inherited_bytes + head_bytes, replica->traffic(), replica->IsOpen()});
       }
       trend_meter_.AddSample(sample, current_time);
     }

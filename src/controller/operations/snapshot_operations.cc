@@ -17,6 +17,8 @@ namespace admin = pb::admin;
 
 // Below the time that a client waits for one controller.
 constexpr Duration kSnapshotCutTimeout = 20s;
+// A lost call must not use all of that time. The next one gets the same cut.
+constexpr Duration kSnapshotCallTimeout = 3s;
 constexpr Duration kSnapshotRetryInterval = 100ms;
 constexpr int kDefaultSnapshotPageSize = 1000;
 constexpr uint32_t kMaxSnapshotPageSize = 10'000;
@@ -66,7 +68,7 @@ absl::Status StoreSnapshotRequest(const ControllerContext& context, const admin:
 }
 
 // Asks the owner of `volume` once, and updates `volume` with the result.
-absl::Status AttemptCut(const ControllerContext& context, pb::SnapshotRecord snapshot, Duration timeout,
+absl::Status AttemptCut(const ControllerContext& context, pb::SnapshotRecord snapshot,
                         pb::VolumeRecord& volume) {
   if (volume.is_repair() || volume.transition() != pb::VolumeRecord::NONE) {
     const absl::Status status = DeliverAssignments(context, volume, 1s).status();
@@ -81,7 +83,7 @@ absl::Status AttemptCut(const ControllerContext& context, pb::SnapshotRecord sna
   description.set_request_id(snapshot.request_id());
   description.set_create_unix_microseconds(snapshot.created_unix_milliseconds() * 1000);
   SW_ASSIGN_OR_RETURN(const pb::CreateSnapshotReply cut,
-                      context.nodes.CreateSnapshot(volume.owner_host(), request, timeout));
+                      context.nodes.CreateSnapshot(volume.owner_host(), request, kSnapshotCallTimeout));
   const auto record_cut = [&](pb::VolumeRecord& current, Transaction&) {
     RecordCut(current, snapshot.request_id(), cut, GetUnixMilliseconds());
     return absl::OkStatus();
@@ -128,7 +130,7 @@ absl::StatusOr<pb::VolumeRecord> CutSnapshot(const ControllerContext& context,
   while (const pb::SnapshotRecord* snapshot = FindSnapshotByRequest(volume, request_id)) {
     if (!IsSnapshotPending(*snapshot)) return volume;
     if (GetMonotonicTime() >= deadline) break;
-    const absl::Status status = AttemptCut(context, *snapshot, deadline - GetMonotonicTime(), volume);
+    const absl::Status status = AttemptCut(context, *snapshot, volume);
     if (HasRecordedCut(volume, request_id)) return volume;
     error = status.ok() ? absl::UnavailableError("the volume's owner has changed") : status;
     if (absl::IsFailedPrecondition(error) || absl::IsResourceExhausted(error)) break;
