@@ -148,6 +148,8 @@ def test_snapshot_and_clone_with_a_frozen_server(preview_cluster):
     cluster.run("fault", "freeze", "server1")
     assert cluster.run_json("snapshot", "create", "first", "vol0")["servers"] == ["server0"]
     cluster.run("volume", "create", "child", "--from-snapshot", "vol0@first")
+    cluster.wait_until_healthy(["child"])  # Its first owner rebuilds the second replica.
+    assert cluster.run_json("volume", "scrub", "child")["mismatch_bytes"] == 0
     check_content(cluster, contents[None], "child")
     cluster.run("fault", "clear", "server1")
     wait_until_settled(cluster)
