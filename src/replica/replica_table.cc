@@ -149,7 +149,8 @@ void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
     return store_.CreateReplica(replica_id, metadata.SerializeAsString(), finish);
   if (absl::Status status = CheckParent(request); !status.ok())
     return FinishCommand(replica_id, std::move(status));
-  // Without a base mark, a host would take the empty intent bitmap as the whole difference from a new replica.
+  // Without a base mark, a host would take the empty intent bitmap as the whole difference from a new
+  // replica.
   metadata.add_intent_base_marks()->set_replica_id(request.parent_replica_id());
   store_.GetSnapshotStore().CreateClone(replica_id, metadata.SerializeAsString(),
                                         {request.parent_replica_id(), request.parent_snapshot_id()}, finish);

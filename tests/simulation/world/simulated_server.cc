@@ -426,6 +426,14 @@ pb::ServerReport SimulatedServer::GetReport() const {
   return report;
 }
 
+pb::ServerReport SimulatedServer::GetReportForController() const {
+  pb::ServerReport report = GetReport();
+  if (!world_.config().controller_manages_snapshots) {
+    for (pb::DiskReport& disk : *report.mutable_disks()) disk.clear_snapshots();
+  }
+  return report;
+}
+
 pb::ListReplicasReply SimulatedServer::ListReplicas() const {
   pb::ListReplicasReply reply;
   for (const OpenDisk& disk : disks_) {
@@ -458,10 +466,7 @@ void SimulatedServer::SendHeartbeat() {
   pb::ServerHeartbeat heartbeat;
   *heartbeat.mutable_registration() = GetRegistration();
   heartbeat.set_unix_microseconds(world_.scheduler().GetElapsedTime() / 1us);
-  *heartbeat.mutable_report() = GetReport();
-  if (!world_.config().controller_manages_snapshots) {
-    for (pb::DiskReport& disk : *heartbeat.mutable_report()->mutable_disks()) disk.clear_snapshots();
-  }
+  *heartbeat.mutable_report() = GetReportForController();
   for (const OpenDisk& disk : disks_) {
     for (const std::string& mark : disk.checked_marks) heartbeat.add_checked_marks()->ParseFromString(mark);
   }

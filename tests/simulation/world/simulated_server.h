@@ -62,11 +62,12 @@ class SimulatedServer final : public SimulatedNode {
   void DeleteSnapshot(const pb::DeleteSnapshotRequest& request, StatusCallback callback);
   void ServeGrants(const pb::AccessGrantList& request, StatusCallback callback);
   void ServeReport(const pb::GetServerReportRequest& /*request*/, ResultCallback<pb::ServerReport> callback) {
-    callback(GetReport());
+    callback(GetReportForController());
   }
   void ServeListing(const pb::ListReplicasRequest& request, ResultCallback<pb::ListReplicasReply> callback);
 
   pb::ServerReport GetReport() const;
+  pb::ServerReport GetReportForController() const;  // See WorldConfig::controller_manages_snapshots.
   pb::ListReplicasReply ListReplicas() const;
   pb::ServerRegistration GetRegistration() const;
   // Includes those that were deleted since.
