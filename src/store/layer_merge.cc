@@ -56,7 +56,7 @@ void LayerMerge::ContinuePass() {
       context_.reader.ReadUnmergedSectors(
           layer, range,
           [this, range, done = AddPendingOperation()](const absl::StatusOr<Buffer>& data,
-                                                      const SectorSet& sectors) mutable {
+                                                      const SectorBitmap& sectors) mutable {
             data.ok() ? FillChild(range, *data, sectors) : postponed_ranges_.Add(range);
             done(absl::OkStatus());
           });
@@ -162,7 +162,7 @@ bool LayerMerge::TryAdoptExtent(Layer& child, uint64_t offset) {
 }
 
 // A mutation in flight may be a seal, which leaves its sectors inherited. So those get another pass.
-void LayerMerge::FillChild(ByteRange range, const Buffer& data, const SectorSet& inherited_sectors) {
+void LayerMerge::FillChild(ByteRange range, const Buffer& data, const SectorBitmap& inherited_sectors) {
   Layer* child = FindChild();
   if (child == nullptr) return;
   if (!NeedsFill(*child, range.offset)) return postponed_ranges_.Add(range);

@@ -80,7 +80,7 @@ class LayerMerge {
 
   void AdoptExtents(Layer& child);
   bool TryAdoptExtent(Layer& child, uint64_t offset);
-  void FillChild(ByteRange range, const Buffer& data, const SectorSet& inherited_sectors);
+  void FillChild(ByteRange range, const Buffer& data, const SectorBitmap& inherited_sectors);
   bool TryFillRange(ReplicaHandle& handle, uint64_t offset, const Buffer& data);
   void MoveZeroBits(uint64_t first_offset);
 

@@ -54,7 +54,7 @@ void ReplicaReader::Read::OverrideSectors(const JournalEntry& entry) {
 void ReplicaReader::Read::OverrideParts(ExtentIndex extent, ByteRange source_range, const uint8_t* source) {
   for (const Part& part : parts) {
     if (part.extent != extent || !part.range.Overlaps(source_range)) continue;
-    SectorSet sectors = part.sectors;
+    SectorBitmap sectors = part.sectors;
     sectors.Intersect(unresolved_sectors);
     sectors.ForEachRun(source_range, [&](ByteRange run) {
       ResolveSectors(run, source + (run.offset - source_range.offset), part.is_top_layer);
@@ -73,7 +73,7 @@ void ReplicaReader::ReadRange(const Layer& layer, ByteRange range, TrafficClass 
 }
 
 void ReplicaReader::ReadUnmergedSectors(const Layer& child, ByteRange range, UnmergedCallback callback) {
-  const auto sectors = std::make_shared<SectorSet>(range);
+  const auto sectors = std::make_shared<SectorBitmap>(range);
   const auto position =
       AddRead(child, range, TrafficClass::kBackground, ReadMode::kUnmerged,
               [sectors, callback = std::move(callback)](absl::StatusOr<Buffer> data) mutable {
@@ -143,7 +143,7 @@ ReplicaReader::ReadMap::iterator ReplicaReader::AddRead(const Layer& layer, Byte
       reads_.emplace(std::piecewise_construct, std::tuple(layer.tree_number, range.offset), std::tuple());
   Read& read = position->second;
   read.range = range;
-  read.unresolved_sectors = SectorSet(range);
+  read.unresolved_sectors = SectorBitmap(range);
   read.layer_number = layer.number;
   read.traffic_class = traffic_class;
   read.mode = mode;
@@ -161,7 +161,7 @@ void ReplicaReader::StartRound(ReadMap::iterator position, const Layer& top_laye
   Read& read = position->second;
   const Layer* end_layer = read.mode == ReadMode::kUnmerged ? top_layer.parent->parent : nullptr;
   read.last_page_index.reset();
-  SectorSet unassigned_sectors = read.unresolved_sectors;
+  SectorBitmap unassigned_sectors = read.unresolved_sectors;
   for (const Layer* layer = &top_layer; layer != end_layer && !unassigned_sectors.IsEmpty();
        layer = layer->parent) {
     const bool is_top_layer = layer == &top_layer;
@@ -182,8 +182,8 @@ void ReplicaReader::StartRound(ReadMap::iterator position, const Layer& top_laye
 }
 
 void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent, const Layer& layer,
-                             bool is_top_layer, SectorSet& unassigned_sectors) {
-  SectorSet sectors(read.range);
+                             bool is_top_layer, SectorBitmap& unassigned_sectors) {
+  SectorBitmap sectors(read.range);
   AddValidSectors(range, extent, sectors);
   sectors.Intersect(unassigned_sectors);
   for (const Part& part : std::span(read.parts).first(read.finished_part_count)) {
@@ -208,14 +208,14 @@ void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent, co
   sectors.ForEachRun([&](ByteRange run) {
     if (read.parts.size() == first_index || run.offset - read.parts.back().range.end() > max_gap)
       read.parts.push_back(
-          {run, SectorSet(read.range), extent, state_.extents.IsProtected(extent), is_top_layer});
+          {run, SectorBitmap(read.range), extent, state_.extents.IsProtected(extent), is_top_layer});
     Part& part = read.parts.back();
     part.range.length = run.end() - part.range.offset;
     part.sectors.Add(run);
   });
 }
 
-void ReplicaReader::AddValidSectors(ByteRange range, ExtentIndex extent, SectorSet& sectors) const {
+void ReplicaReader::AddValidSectors(ByteRange range, ExtentIndex extent, SectorBitmap& sectors) const {
   const uint64_t unit_size = state_.layout.GetUnitSize();
   const uint64_t extent_start = AlignDown(range.offset, state_.layout.extent_size);
   ForEachBitRun(state_.extents.GetValidUnits(extent) & GetRangeMask(range, unit_size), unit_size,
@@ -224,7 +224,7 @@ void ReplicaReader::AddValidSectors(ByteRange range, ExtentIndex extent, SectorS
                 });
 }
 
-void ReplicaReader::RemoveInheritedSectors(ExtentIndex extent, SectorSet& sectors) const {
+void ReplicaReader::RemoveInheritedSectors(ExtentIndex extent, SectorBitmap& sectors) const {
   sectors.ForEachRun([&](ByteRange run) {
     ForEachPart(run, kBlockSize, [&](ByteRange block) {
       const uint64_t offset = AlignDown(state_.layout.GetDiskOffset(extent, block.offset), kBlockSize);
@@ -284,7 +284,7 @@ void ReplicaReader::HandleCompletion(ReadMap::iterator position, const absl::Sta
 }
 
 void ReplicaReader::FinishPart(Read& read, Part& part) {
-  SectorSet sectors = part.sectors;
+  SectorBitmap sectors = part.sectors;
   if (part.is_protected) VerifyPart(part, part.blocks.span(), sectors);
   Buffer data = std::exchange(part.blocks, {}).Slice(part.range.offset % kBlockSize, part.range.length);
   if (sectors != part.sectors) CacheInheritedBlocks(part);
@@ -297,7 +297,7 @@ void ReplicaReader::FinishPart(Read& read, Part& part) {
   });
 }
 
-void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data, SectorSet& sectors) const {
+void ReplicaReader::VerifyPart(const Part& part, std::span<uint8_t> data, SectorBitmap& sectors) const {
   const auto get_offset = [&](std::span<uint8_t> bytes) -> uint64_t {
     return AlignDown(part.range.offset, kBlockSize) + (bytes.data() - data.data());
   };

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "store/mutation.h"
-#include "store/sector_set.h"
+#include "store/sector_bitmap.h"
 
 namespace sidewinder {
 
@@ -21,7 +21,7 @@ enum class ReadMode : uint8_t {
 // when the callback runs, with poison in each damaged sector.
 class ReplicaReader final : private SplitBlocks::ParentReader {
  public:
-  using UnmergedCallback = absl::AnyInvocable<void(absl::StatusOr<Buffer>, const SectorSet&)>;
+  using UnmergedCallback = absl::AnyInvocable<void(absl::StatusOr<Buffer>, const SectorBitmap&)>;
 
   // `mutations` are those that have not been applied.
   ReplicaReader(EventLoop& loop, StoreState& state, const std::list<Mutation>& mutations)
@@ -45,8 +45,8 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
  private:
   // The part of a read that needs the disk in one extent. It pins the extent until the read ends.
   struct Part {
-    ByteRange range;    // From the first of `sectors` to the last.
-    SectorSet sectors;  // Those that are unresolved after the part's round have an `inherit` marker.
+    ByteRange range;       // From the first of `sectors` to the last.
+    SectorBitmap sectors;  // Those that are unresolved after the part's round have an `inherit` marker.
     ExtentIndex extent = 0;
     bool is_protected = false;
     bool is_top_layer = false;
@@ -65,11 +65,11 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
     TrafficClass traffic_class{};
     ReadMode mode{};
     ResultCallback<Buffer> callback;
-    std::shared_ptr<SectorSet> parent_sectors;  // Only in ReadMode::kUnmerged.
+    std::shared_ptr<SectorBitmap> parent_sectors;  // Only in ReadMode::kUnmerged.
     absl::InlinedVector<Part, 1> parts;
     size_t finished_part_count = 0;  // Of the earlier rounds.
     Buffer output;  // Empty until something is copied, since most reads return the disk's buffer.
-    SectorSet unresolved_sectors;
+    SectorBitmap unresolved_sectors;
     std::optional<uint64_t> last_page_index;  // The checksum page that this round has requested last.
     absl::Status status;
     int pending_count = 0;
@@ -95,15 +95,15 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
   void StartRound(ReadMap::iterator position, const Layer& top_layer);
   // Removes the sectors that `extent` has, or may have, from `unassigned_sectors`.
   void PlanPart(Read& read, ByteRange range, ExtentIndex extent, const Layer& layer, bool is_top_layer,
-                SectorSet& unassigned_sectors);
-  void AddValidSectors(ByteRange range, ExtentIndex extent, SectorSet& sectors) const;
+                SectorBitmap& unassigned_sectors);
+  void AddValidSectors(ByteRange range, ExtentIndex extent, SectorBitmap& sectors) const;
   // Removes the sectors that are known to have an `inherit` marker in `extent`.
-  void RemoveInheritedSectors(ExtentIndex extent, SectorSet& sectors) const;
+  void RemoveInheritedSectors(ExtentIndex extent, SectorBitmap& sectors) const;
   void StartPart(ReadMap::iterator position, Part& part);
   void HandleCompletion(ReadMap::iterator position, const absl::Status& status);
   void FinishPart(Read& read, Part& part);
   // Removes those with an `inherit` marker from `sectors`.
-  void VerifyPart(const Part& part, std::span<uint8_t> data, SectorSet& sectors) const;
+  void VerifyPart(const Part& part, std::span<uint8_t> data, SectorBitmap& sectors) const;
   // Remembers the markers around `part`, whose checksums are still pinned.
   void CacheInheritedBlocks(const Part& part);
   // Returns null if the layer is gone, or no longer has the contents that the read needs.

@@ -7,10 +7,10 @@ namespace sidewinder {
 
 // A bitmap of the sectors of a short window, which needs no allocation up to 64 KiB. Each range must lie in
 // the window, and each other set must have the same window.
-class SectorSet {
+class SectorBitmap {
  public:
-  SectorSet() = default;
-  explicit SectorSet(ByteRange window)
+  SectorBitmap() = default;
+  explicit SectorBitmap(ByteRange window)
       : first_offset_(window.offset), words_(AlignUp(window.length, kWordSize) / kWordSize) {}
 
   void Add(ByteRange range) {
@@ -19,14 +19,14 @@ class SectorSet {
   void Remove(ByteRange range) {
     ForEachWord(range, [](uint64_t& word, uint64_t mask) { word &= ~mask; });
   }
-  void Remove(const SectorSet& other) {
+  void Remove(const SectorBitmap& other) {
     for (size_t index = 0; index < words_.size(); ++index) words_[index] &= ~other.words_[index];
   }
-  void Intersect(const SectorSet& other) {
+  void Intersect(const SectorBitmap& other) {
     for (size_t index = 0; index < words_.size(); ++index) words_[index] &= other.words_[index];
   }
 
-  bool operator==(const SectorSet&) const = default;
+  bool operator==(const SectorBitmap&) const = default;
   bool IsEmpty() const {
     return std::ranges::all_of(words_, [](uint64_t word) { return word == 0; });
   }
