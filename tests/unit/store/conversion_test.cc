@@ -161,7 +161,7 @@ TEST_F(ConversionTest, SlotThatRevertsToItsSectorPageIsDamage) {
   EXPECT_THAT(FindDamage(kReplicaId, {4 * kMiB, kMiB}), ElementsAre(ByteRange{4 * kMiB, kMiB}));
 }
 
-TEST_F(ConversionTest, DelayedLoadOfAnOverwrittenSectorPageIsRepeated) {
+TEST_F(ConversionTest, DelayedLoadSurvivesTheOverwriteOfItsSlot) {
   ASSERT_EQ(Mount(), absl::OkStatus());
   constexpr uint64_t kSlot = 5;
   bool is_first_load = true;

@@ -228,6 +228,7 @@ TEST_F(SplitBlockTest, UnreadableChecksumsRetainBlocksAndLoseNothingBeyondTheLim
   EXPECT_EQ(written_block_count_, 0);
   EXPECT_THAT(store->GetSuspectRanges(), ElementsAre(Key(kReplicaId)));
   WriteOneSectorPerBlock({retained_size, 64 * kKiB}, 2);
+  FillRange({retained_size + 64 * kKiB, 2 * kSectorSize}, 2);  // The block's entry cannot locate two sectors.
   remount_with_fault();
   EXPECT_FALSE(Read(kReplicaId, {retained_size, kSectorSize}).ok());
   EXPECT_TRUE(IsFilledWith(kReplicaId, {retained_size + kSectorSize, kSectorSize}, 2));
