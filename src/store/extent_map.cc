@@ -150,6 +150,11 @@ std::vector<ByteRange> ExtentMap::GetValidRanges(LayerNumber layer_number, ByteR
   return ranges;
 }
 
+bool ExtentMap::HasValidUnit(LayerNumber layer_number, ByteRange range) const {
+  const std::optional<ExtentIndex> extent = FindExtent(layer_number, range.offset);
+  return extent && (GetValidUnits(*extent) & GetRangeMask(range, layout_.GetUnitSize())) != 0;
+}
+
 LayerNumber ExtentMap::FindOwner(uint64_t disk_offset) const {
   const LayerNumber owner = FindExtentOwner(disk_offset);
   if (owner == 0 || owner > kMaxLayerNumber) return 0;

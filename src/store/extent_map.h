@@ -62,6 +62,8 @@ class ExtentMap {
   // The parts of `range` that are in valid units, sorted and disjoint.
   std::vector<ByteRange> GetValidRanges(LayerNumber layer_number, ByteRange range,
                                         bool skips_protected = false) const;
+  // `range` lies in one extent.
+  bool HasValidUnit(LayerNumber layer_number, ByteRange range) const;
   uint64_t GetValidUnits(ExtentIndex extent) const { return table_.GetEntry(extent).valid_units; }
   // Returns the layer that has valid data at `disk_offset`, or 0.
   LayerNumber FindOwner(uint64_t disk_offset) const;

@@ -29,11 +29,13 @@ std::vector<ByteRange> ListZeroedRanges(const ExtentMap& extents, const Layer& l
 }
 
 bool HasZeroBit(const ExtentMap& extents, const Layer& layer, uint64_t offset) {
-  return !ListZeroedRanges(extents, layer, {offset, kSectorSize}).empty();
+  return layer.parent != nullptr &&
+         extents.HasValidUnit(GetZeroBitOwner(layer.number), {GetZeroBitOffset(offset), 1});
 }
 
-std::vector<ByteRange> ListInheritedRanges(const ExtentMap& extents, const Layer& layer, ByteRange range) {
-  return CollectInheritedRanges(extents, layer, range).GetRuns();
+bool InheritsData(const ExtentMap& extents, const Layer& layer, ByteRange range) {
+  if (layer.parent == nullptr || HasZeroBit(extents, layer, range.offset)) return false;
+  return extents.HasValidUnit(layer.parent->number, range) || InheritsData(extents, *layer.parent, range);
 }
 
 std::vector<ByteRange> ListAllocatedRanges(const ExtentMap& extents, const Layer& layer, ByteRange range) {

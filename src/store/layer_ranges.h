@@ -11,8 +11,8 @@ namespace sidewinder {
 std::vector<ByteRange> ListZeroedRanges(const ExtentMap& extents, const Layer& layer, ByteRange range);
 bool HasZeroBit(const ExtentMap& extents, const Layer& layer, uint64_t offset);
 
-// The parts in which an ancestor may supply data to `layer`.
-std::vector<ByteRange> ListInheritedRanges(const ExtentMap& extents, const Layer& layer, ByteRange range);
+// Whether an ancestor may supply data to `layer` in `range`, which lies in one extent.
+bool InheritsData(const ExtentMap& extents, const Layer& layer, ByteRange range);
 // The parts in which `layer` may have data of its own or of an ancestor.
 std::vector<ByteRange> ListAllocatedRanges(const ExtentMap& extents, const Layer& layer, ByteRange range);
 // The parts in which the layers may differ. Null stands for an empty layer.

@@ -99,10 +99,9 @@ const Layer* ReplicaReader::FindOwnerLayer(uint64_t disk_offset) const {
 
 bool ReplicaReader::HasInheritedData(ByteRange disk_range) const {
   const Layer* layer = FindOwnerLayer(disk_range.offset);
-  return layer != nullptr && layer->parent != nullptr &&
-         !ListInheritedRanges(state_.extents, *layer,
-                              {state_.extents.GetReplicaOffset(disk_range.offset), disk_range.length})
-              .empty();
+  return layer != nullptr &&
+         InheritsData(state_.extents, *layer,
+                      {state_.extents.GetReplicaOffset(disk_range.offset), disk_range.length});
 }
 
 // The contents of a released extent or a removed layer do not matter.

@@ -179,6 +179,30 @@ TEST_F(SnapshotStoreTest, FullDiskRefusesChangesAboveASnapshotUntilItIsDeleted) 
   EXPECT_EQ(CountFreeExtents(), 2);
 }
 
+// A write may follow a step of the merge, whose records were submitted earlier.
+TEST_F(SnapshotStoreTest, GuestRequestsDuringAMergeTakeOneDiskRound) {
+  constexpr Duration kDiskLatency = 100ms;
+  ASSERT_EQ(CreateSnapshot(kFirst), absl::OkStatus());
+  Fill({kMiB, kBlockSize}, 2);
+  ASSERT_EQ(DeleteSnapshot(kFirst), absl::OkStatus());
+  disk->options() = {.min_latency = kDiskLatency, .max_latency = kDiskLatency};
+  Duration max_latency{};
+  for (int count = 0; snapshots().GetLayerUsage().deleted_layer_count > 0; ++count) {
+    ASSERT_LT(count, 10'000);
+    const auto finish = [&, start_time = scheduler.GetTime()](const absl::Status& status) {
+      EXPECT_EQ(status, absl::OkStatus());
+      max_latency = std::max(max_latency, scheduler.GetTime() - start_time);
+    };
+    const uint64_t offset = scheduler.random().DrawIndex(2 * kMiB / kSectorSize) * kSectorSize;
+    store->Write(kSourceId, offset, CreateFilledBuffer(kSectorSize, 3), {}, finish);
+    StartRead(kHead, {3 * kMiB, kBlockSize},
+              [finish](const absl::StatusOr<Buffer>& data) { finish(data.status()); });
+    scheduler.RunFor(10ms);
+  }
+  scheduler.RunFor(1s);
+  EXPECT_LT(max_latency, kDiskLatency + 10ms);
+}
+
 TEST_F(SnapshotStoreTest, RepeatedClonesOfAnIdleVolumeAddNoLayers) {
   for (ReplicaId clone_id = 100; clone_id < 120; ++clone_id) {
     ASSERT_EQ(CreateSnapshot(kFirst), absl::OkStatus());
