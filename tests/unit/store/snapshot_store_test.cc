@@ -203,6 +203,59 @@ TEST_F(SnapshotStoreTest, GuestRequestsDuringAMergeTakeOneDiskRound) {
   EXPECT_LT(max_latency, kDiskLatency + 10ms);
 }
 
+TEST_F(SnapshotStoreTest, WriteWhoseAdoptionRecordIsMissingKeepsTheExtent) {
+  ASSERT_EQ(CreateSnapshot(kFirst), absl::OkStatus());
+  ASSERT_EQ(DeleteSnapshot(kFirst), absl::OkStatus());
+  std::vector<ByteRange> delayed_batches;
+  disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
+    if (operation.kind != SimulatedDiskOperation::Kind::kWrite ||
+        operation.traffic_class != TrafficClass::kMetadata ||
+        !operation.range.Overlaps({layout.GetSegmentOffset(0), layout.GetJournalSize()}) ||
+        store->GetAllocatedBytes(kSourceId) == 0)
+      return 0s;
+    delayed_batches.push_back(operation.range);
+    return 20s;
+  };
+  ASSERT_TRUE(scheduler.RunUntil([&] { return !delayed_batches.empty(); }));
+  store->Write(kSourceId, 0, CreateFilledBuffer(kBlockSize, 2), {},
+               [](const absl::Status&) { ADD_FAILURE(); });
+  scheduler.RunFor(10ms);
+  Crash(/*loses_power=*/true);
+  for (const ByteRange batch : delayed_batches)
+    medium.WriteBytes(batch.offset, Buffer::AllocateZeroed(batch.length).span());
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_TRUE(HasValue(kHead, {0, kBlockSize}, 2));
+  EXPECT_TRUE(HasValue(kHead, {kBlockSize, kMiB}, 1));
+}
+
+TEST_F(SnapshotStoreTest, MergeAdoptsNoExtentThatIsBeingDiscarded) {
+  ASSERT_EQ(CreateSnapshot(kFirst), absl::OkStatus());
+  ASSERT_EQ(DeleteSnapshot(kFirst), absl::OkStatus());
+  bool has_checkpoint_started = false;
+  disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
+    has_checkpoint_started |= operation.kind == SimulatedDiskOperation::Kind::kFlush;
+    return operation.traffic_class == TrafficClass::kGuest ? 2s : 0s;
+  };
+  ASSERT_TRUE(scheduler.RunUntil([&] { return has_checkpoint_started; }));
+  ASSERT_EQ(WriteZeroes(kSourceId, {0, kMiB}), absl::OkStatus());
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_TRUE(HasValue(kHead, {0, kMiB}, 0));
+}
+
+// The crash returns the zero bits to the deleted layer, which still has its own data.
+TEST_F(SnapshotStoreTest, DiscardSurvivesACrashAfterZeroBitsHaveMoved) {
+  ASSERT_EQ(CreateSnapshot(kFirst), absl::OkStatus());
+  ASSERT_EQ(WriteZeroes(kSourceId, {0, kMiB}), absl::OkStatus());
+  Fill({0, kUnitSize}, 2);
+  ASSERT_EQ(CreateSnapshot(kSecond), absl::OkStatus());
+  Fill({0, kUnitSize}, 3);
+  ASSERT_EQ(DeleteSnapshot(kSecond), absl::OkStatus());
+  ASSERT_TRUE(scheduler.RunUntil([&] { return store->GetAllocatedBytes(kSourceId) == 2 * kMiB; }));
+  ASSERT_EQ(WriteZeroes(kSourceId, {0, kUnitSize}), absl::OkStatus());
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_TRUE(HasValue(kHead, {0, kMiB}, 0));
+}
+
 TEST_F(SnapshotStoreTest, RepeatedClonesOfAnIdleVolumeAddNoLayers) {
   for (ReplicaId clone_id = 100; clone_id < 120; ++clone_id) {
     ASSERT_EQ(CreateSnapshot(kFirst), absl::OkStatus());
