@@ -97,11 +97,15 @@ The test for inherited data had built a range set over all ancestors. Stopping a
 filling layers, repairs, slow and failed operations, unreadable blocks, flipped bits, full disks and crashes, also during mounts. Each seed ends by deleting all but one head while another replica takes every free extent.
 
 It passed at its first run, which proved little. With planted bugs, the first version needed 287 seeds to find a missing checkpoint, and never found a missing takeover in 300. It now sends bursts of requests
-at the start of a merge and just before the crash. SEEDS
+at the start of a merge and just before the crash. 21,000 seeds found no bug in the store, 7,500 of them on format 5.
+`SnapshotStoreTest` builds the cases that random timing reaches too rarely.
 
 | Planted bug | Found by |
 | --- | --- |
-TABLE
+| No checkpoint before the merge, before its zero bits, or after them. These are the three that the first model missed. | The random test, each within 40 seeds |
+| A fill overwrites a write in flight. Zero markers ignore a relocation in flight. The cache of markers misses a write, or adds a split block. | The random test, each within 30 seeds |
+| No takeover in a replay. Adoption during a discard. A discard trusts a moved zero bit. | One direct test each. The random test found each with format 4, but none in 400 seeds with format 5. |
+| The three further rules above. A read misses a fill. Unreadable inherited sectors are copied. A confirmation does not wait for earlier records. | One direct test each |
 | Replay creates no missing head, or a seal cancels no relocation | Nothing in 300 seeds. The first drops only unacknowledged writes, and the second leaves the relocation to the next checkpoints. |
 
 ## Limits

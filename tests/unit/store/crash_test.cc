@@ -9,6 +9,7 @@
 #include "base/coverage.h"
 #include "store/ranges.h"
 #include "tests/unit/store/replica_model.h"
+#include "tests/unit/store/seed_range.h"
 #include "tests/unit/store/stored_metadata.h"
 
 namespace sidewinder {
@@ -370,20 +371,10 @@ class CrashScenario {
   int outstanding_count_ = 0;
 };
 
-uint64_t GetEnvironmentValue(const char* name, uint64_t default_value) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? default_value : std::stoull(value);
-}
-
 void RunCrashScenarios(ScenarioOptions options) {
   static std::map<std::string, int> branch_counts;
   rare_branch_hook = [](const char* name) { ++branch_counts[name]; };
-  const uint64_t first_seed = GetEnvironmentValue("SIDEWINDER_STORE_FIRST_SEED", 1);
-  const uint64_t seed_count = GetEnvironmentValue("SIDEWINDER_STORE_SEED_COUNT", 100);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    CrashScenario(seed, options).Run();
-  }
+  ForEachSeed(/*default_seed_count=*/100, [&](uint64_t seed) { CrashScenario(seed, options).Run(); });
   rare_branch_hook = nullptr;
   for (const auto& [name, count] : branch_counts) std::cout << name << ": " << count << "\n";
 }
