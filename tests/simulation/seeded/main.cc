@@ -120,7 +120,8 @@ int main(int argc, char** argv) {
   app.add_option("--force", options.forced_fault_kinds, "Fault kinds to enable in every seed")
       ->delimiter(',')
       ->check(CLI::IsMember(sidewinder::FaultGenerator::ListKindNames()));
-  app.add_flag("--snapshots", options.uses_snapshots, "Also create, delete and revert to snapshots");
+  app.add_flag("--snapshots", options.uses_snapshots,
+               "Also create, delete and revert to snapshots, and start some volumes as clones");
   app.add_flag("--trace", options.trace_level,
                "Print faults and membership changes; twice, also each guest request");
   app.add_flag("--coverage", options.prints_coverage, "Print how often each rare branch ran");

@@ -4,6 +4,18 @@
 
 namespace sidewinder {
 
+Frame MakeFirstOpenRequest(ReplicaId replica_id) {
+  pb::OpenRequest request;
+  request.set_min_protocol_version(kProtocolVersion);
+  request.set_max_protocol_version(kProtocolVersion);
+  pb::StreamId& stream = *request.mutable_stream();
+  stream.set_replica_id(replica_id);
+  stream.set_stream_number(1);
+  stream.mutable_fence()->set_generation(1);
+  stream.mutable_fence()->set_session_id(1);
+  return {{.type = FrameType::kOpen}, SerializeMessage(request)};
+}
+
 pb::ReplicaRequest DiskFiller::MakeReplicaRequest() {
   pb::ReplicaRequest request;
   request.set_replica_id(UINT64_MAX);
@@ -21,16 +33,9 @@ DiskFiller::DiskFiller(DiskService& service, SimulatedNetwork& network, Simulate
 }
 
 void DiskFiller::OpenStream(std::unique_ptr<Connection> connection) {
-  pb::OpenRequest request;
-  request.set_min_protocol_version(kProtocolVersion);
-  request.set_max_protocol_version(kProtocolVersion);
-  pb::StreamId& stream = *request.mutable_stream();
-  stream.set_replica_id(MakeReplicaRequest().replica_id());
-  stream.set_stream_number(1);
-  stream.mutable_fence()->set_generation(1);
-  stream.mutable_fence()->set_session_id(1);
+  const Frame request = MakeFirstOpenRequest(MakeReplicaRequest().replica_id());
   channel_.emplace(std::move(connection), static_cast<FrameChannel::Handler&>(*this));
-  channel_->Send({.type = FrameType::kOpen}, SerializeMessage(request));
+  channel_->Send(request.header, request.payload);
 }
 
 void DiskFiller::HandleFrame(Frame reply) {

@@ -8,6 +8,9 @@
 
 namespace sidewinder {
 
+// Opens a replica that no host has opened.
+Frame MakeFirstOpenRequest(ReplicaId replica_id);
+
 // Creates a replica that belongs to no volume, and writes to it until the disk has no space.
 class DiskFiller final : private FrameChannel::Handler {
  public:

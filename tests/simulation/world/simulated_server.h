@@ -25,6 +25,9 @@ class SimulatedServer final : public SimulatedNode {
   // These outlive the process, and end when the disk is replaced.
   DeviceDefects& defects(uint32_t disk_index) { return *defects_[disk_index]; }
 
+  // Requires IsRunning().
+  DiskService& service(uint32_t disk_index) { return *disks_[disk_index].service; }
+
   // Both have no effect while the server is down. A fault that `keeps_disk_healthy` does so only if the disk
   // has had no other fault for kHealthyLatency, since their delays could add up.
   void SetDiskFault(uint32_t disk_index, const DiskFault& fault, bool keeps_disk_healthy = false);

@@ -6,7 +6,9 @@
 #include "base/coverage.h"
 #include "base/status_macros.h"
 #include "controller/operations/volume_creation.h"
+#include "mirror/io/write_path.h"
 #include "protocol/messages.h"
+#include "tests/simulation/world/clone_source.h"
 #include "tests/simulation/world/trace.h"
 
 namespace sidewinder {
@@ -31,6 +33,16 @@ absl::Status CreateFixedVolume(const pb::VolumeLayout& layout, const ControllerC
   for (const pb::ReplicaLocation& replica : layout.replicas())
     SW_RETURN_IF_ERROR(context.nodes.CreateReplica(layout, replica));
   return CommitVolume(context, layout, /*request_id=*/0, {.kind = "volume_created", .volume = layout.name()})
+      .status();
+}
+
+absl::Status CreateFixedClone(const pb::VolumeLayout& layout, const ControllerContext& context) {
+  SW_CHECK(context.cache.SynchronizeWithEtcd());
+  const auto [parent_id, snapshot_id] = CloneSource::kSnapshotKey;
+  for (const pb::ReplicaLocation& replica : layout.replicas())
+    SW_RETURN_IF_ERROR(context.nodes.CreateClone(layout, replica, parent_id, snapshot_id));
+  return CommitVolume(context, layout, /*request_id=*/0, {.kind = "volume_created", .volume = layout.name()},
+                      /*has_data=*/true)
       .status();
 }
 
@@ -59,9 +71,12 @@ void World::CreateVolumes() {
         [&] { return std::ranges::count(server.GetReport().disks(), 0, &pb::DiskReport::disk_id) == 0; }));
   }
   SW_CHECK(WaitUntil([&] { return controller_.etcd().servers.size() == servers_.size(); }));
-  for (const Guest& guest : guests_)
-    controller_.StartOperation("create a volume",
-                               std::bind_front(CreateFixedVolume, MakeInitialLayout(guest.volume_id())));
+  for (const Guest& guest : guests_) {
+    const pb::VolumeLayout layout = MakeInitialLayout(guest.volume_id());
+    config_.cloned_replica_count > 0
+        ? CreateClone(layout)
+        : controller_.StartOperation("create a volume", std::bind_front(CreateFixedVolume, layout));
+  }
   SW_CHECK(WaitUntil([&] { return controller_.etcd().volumes.size() == guests_.size(); }));
   for (const Guest& guest : guests_)
     AttachVolume(guest.volume_id(), hosts_[(guest.volume_id() - 1) % hosts_.size()], AttachKind::kGuest);
@@ -69,6 +84,31 @@ void World::CreateVolumes() {
     if (!WaitUntil([&] { return IsSettled(guest.volume_id()); }))
       ReportViolation("not healed: a new volume does not serve");
   }
+}
+
+void World::CreateClone(pb::VolumeLayout layout) {
+  constexpr uint64_t kWriteCount = 8;
+  constexpr uint64_t kWriteSize = 20 * kKiB + kSectorSize;
+  LinearizabilityChecker& checker = guest(layout.volume_id()).checker();
+  std::deque<Frame> writes;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    const ByteRange range{AlignDown(layout.size_bytes() / kWriteCount * index, kSectorSize), kWriteSize};
+    const auto write_id = checker.StartWrite(range);
+    const Buffer data = checker.BuildWriteData(write_id);
+    writes.push_back({MakeWriteHeader(range, data, write_id), data});
+    checker.FinishWrite(write_id, /*is_acknowledged=*/true);
+  }
+  while (layout.replicas_size() > config_.cloned_replica_count) layout.mutable_replicas()->RemoveLast();
+  std::deque<CloneSource> sources;
+  for (const pb::ReplicaLocation& replica : layout.replicas()) {
+    SimulatedServer& server = FindServer(replica.server());
+    sources.emplace_back(server.service(replica.disk_index()), network_, server.loop(), writes);
+  }
+  SW_CHECK(WaitUntil([&] { return std::ranges::all_of(sources, &CloneSource::IsReady); }));
+  controller_.StartOperation("create a clone", std::bind_front(CreateFixedClone, layout));
+  SW_CHECK(WaitUntil([&] { return controller_.etcd().volumes.contains(layout.volume_id()); }));
+  sources.clear();
+  RunFor(100ms);
 }
 
 pb::VolumeLayout World::MakeInitialLayout(VolumeId volume_id) {

@@ -105,6 +105,7 @@ class World {
 
  private:
   void CreateVolumes();
+  void CreateClone(pb::VolumeLayout layout);
   pb::VolumeLayout MakeInitialLayout(VolumeId volume_id);
 
   const WorldConfig config_;

@@ -21,6 +21,8 @@ struct WorldConfig {
   int volume_count = 1;
   int three_replica_volume_count = 0;  // The first volumes start with three replicas.
   bool has_common_server = false;      // server0 holds one replica of each volume, and the others take turns.
+  // If not 0, each volume is a clone of written data, on at most this many replicas. The others are rebuilt.
+  int cloned_replica_count = 0;
   uint64_t volume_size = 256 * kMiB;
   uint64_t disk_bytes_per_second = 200 * kMiB;
   MediumOptions medium{.size = kGiB, .garbage_offset = kMiB};

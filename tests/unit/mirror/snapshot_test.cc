@@ -388,7 +388,6 @@ TEST_F(ManyVolumeSnapshotScenario, FreezeEjectsOnlyItsServerWhileSnapshotsComeAn
   }
   EXPECT_THAT(ListEjections(), testing::AllOf(testing::SizeIs(trackers.size()),
                                               testing::Each(testing::StartsWith("server0"))));
-  const MonotonicTime start_time = world_.scheduler().GetTime();
   for (SnapshotTracker& tracker : trackers) {
     EXPECT_TRUE(world_.WaitUntil(
         [&] {
@@ -398,10 +397,6 @@ TEST_F(ManyVolumeSnapshotScenario, FreezeEjectsOnlyItsServerWhileSnapshotsComeAn
         },
         300s));
   }
-  Duration max_latency{};
-  for (Guest& guest : world_.guests()) max_latency = std::max(max_latency, guest.statistics().max_latency);
-  fmt::print("MEASURE max_latency={}ms heal={}s\n", max_latency / 1ms,
-             (world_.scheduler().GetTime() - start_time) / 1s);
   trackers.back().CheckCopies();
 }
 
