@@ -74,7 +74,8 @@ The packing took wall time for load. A server without CPU time then looked eithe
 | **That, and a process whose threads wait for a CPU is not idle** | 1,647; 1; 325. 2,203; 1; 210. 2,457; 1; 218 | 3,715; 1; 120. 4,334; 5; 167. 4,374; 1; 149 | 11,978-16,427; 1; 64-81 |
 
 The first guess, that the false saturation was the cause, was mostly wrong: the false idleness was. Not built: plain CPU time as the load. A thread that gets 70% of a CPU on a busy
-machine would then keep all loops, although more threads would get more.
+machine would then keep all loops, although more threads would get more. The first version also discounted a task that blocks, which kept its loop on the shared thread;
+an existing test showed that.
 
 ## Start-up errors
 

@@ -30,9 +30,12 @@ constexpr double kMergedCostFactor = 0.9;
 // that share. Above it, they may get more CPU time in total.
 constexpr int kMaxCpuShortfall = 2;
 
+// A task that blocks occupies its thread too, so only a wait for a CPU reduces the load.
 double GetLoad(const ThreadPackingPolicy::LoadSample& sample) {
-  return ToSeconds(std::min(sample.busy_time, kMaxCpuShortfall * sample.cpu_time)) /
-         ToSeconds(sample.elapsed_time);
+  const double busy_fraction = ToSeconds(sample.busy_time) / ToSeconds(sample.elapsed_time);
+  const double cpu_fraction = ToSeconds(sample.cpu_time) / ToSeconds(sample.elapsed_time);
+  return std::min(busy_fraction,
+                  kMaxCpuShortfall * std::max(cpu_fraction, busy_fraction - sample.waiting_thread_count));
 }
 
 double GetDecay(Duration elapsed_time) {

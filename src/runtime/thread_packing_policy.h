@@ -19,7 +19,7 @@ class ThreadPackingPolicy {
     Duration busy_time{};
     Duration elapsed_time{};
     MonotonicTime end_time;
-    Duration cpu_time = busy_time;    // Less than `busy_time` if the thread has waited for a CPU.
+    Duration cpu_time = busy_time;
     double waiting_thread_count = 0;  // See CpuWaitMeter.
   };
 
