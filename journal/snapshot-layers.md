@@ -97,7 +97,7 @@ The test for inherited data had built a range set over all ancestors. Stopping a
 filling layers, repairs, slow and failed operations, unreadable blocks, flipped bits, full disks and crashes, also during mounts. Each seed ends by deleting all but one head while another replica takes every free extent.
 
 It passed at its first run, which proved little. With planted bugs, the first version needed 287 seeds to find a missing checkpoint, and never found a missing takeover in 300. It now sends bursts of requests
-at the start of a merge and just before the crash. 21,000 seeds found no bug in the store, 7,500 of them on format 5.
+at the start of a merge and just before the crash. 25,500 seeds found no bug in the store, 12,000 of them on format 5.
 `SnapshotStoreTest` builds the cases that random timing reaches too rarely.
 
 | Planted bug | Found by |
