@@ -60,6 +60,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Where the time goes in the mass freeze](time-breakdown.md)
 - [A design for overload control with half the code](overload-redesign.md)
 - [Four rules for ejection](ejection-rules.md)
+- [One model of a device, and one fair queue](device-model.md)
 - [Repairing damaged data](damage-repair.md)
 - [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)

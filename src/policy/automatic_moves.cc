@@ -128,12 +128,15 @@ std::optional<double> RankBusyReplica(const MovePlan& plan, const PlannedDisk& s
 }
 
 // The disks of one server may share the bottleneck. A saturated disk's load is its capacity, which stands in
-// for the unknown one of the target. In a burst that slows every disk, no target is faster.
+// for the unknown one of the target. In a burst that slows every disk, and on one device under all disks,
+// no target is faster.
 std::optional<double> RankIdleTarget(const PlannedDisk& source, const MovePlan::Replica& replica,
                                      const DiskSpace& space, const PlannedDisk& target) {
   const double load = target.report->trend().load();
   const bool is_faster =
-      2 * target.report->trend().latency_milliseconds() <= source.report->trend().latency_milliseconds();
+      2 * target.report->trend().latency_milliseconds() <= source.report->trend().latency_milliseconds() &&
+      2 * target.report->trend().device_latency_milliseconds() <=
+          source.report->trend().device_latency_milliseconds();
   const double spare_percent = kMaxLoadPercent - GetLoadPercent(source, replica);
   return RankIf(is_faster && target.server != source.server && !target.is_repairing &&
                     !target.report->trend().is_saturated() && IsSafeFromFilling(target, space) &&

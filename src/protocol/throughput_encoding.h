@@ -23,15 +23,4 @@ inline Throughput DecodeThroughput(const pb::Throughput& message) {
   return {bound_rate(message.operations_per_second()), bound_rate(message.bytes_per_second())};
 }
 
-inline pb::RecentThroughput EncodeRecentThroughput(const RecentThroughput& throughput) {
-  pb::RecentThroughput message;
-  *message.mutable_current() = EncodeThroughput(throughput.current);
-  *message.mutable_peak() = EncodeThroughput(throughput.peak);
-  return message;
-}
-
-inline RecentThroughput DecodeRecentThroughput(const pb::RecentThroughput& message) {
-  return {DecodeThroughput(message.current()), DecodeThroughput(message.peak())};
-}
-
 }  // namespace sidewinder

@@ -5,11 +5,9 @@ namespace sidewinder {
 BandwidthLearner::BandwidthLearner(EventLoop& loop, MonitoredDisk& disk, uint64_t initial_bandwidth,
                                    absl::AnyInvocable<void(uint64_t)> change_handler)
     : loop_(loop), disk_(disk), estimator_(initial_bandwidth), change_handler_(std::move(change_handler)) {
-  disk_.AddCompletionHandler(
-      [this](const auto& operation, const auto& completion, const absl::Status& status) {
-        if (status.ok())
-          RecordCompletion(operation.byte_count, operation.start_time, completion.shows_saturation);
-      });
+  disk_.AddCompletionHandler([this](const auto& operation, const absl::Status& status) {
+    if (status.ok()) RecordCompletion(operation.byte_count, operation.start_time, operation.was_queued);
+  });
 }
 
 void BandwidthLearner::RecordCompletion(uint64_t byte_count, MonotonicTime start_time,

@@ -6,21 +6,27 @@
 
 namespace sidewinder {
 
-// Sums the time for which one disk's thread has not run although it had work, from the delays of a timer.
+// Sums the time for which one disk's thread has not run although it had work, from the delays of a timer. An
+// idle disk has no timer.
 class CpuWaitClock {
  public:
   struct Reading {
+    MonotonicTime GetRunningTime() const { return time - cpu_wait; }  // Never decreases.
+
     MonotonicTime time;
     Duration cpu_wait{};  // The sum up to `time`.
   };
 
-  explicit CpuWaitClock(EventLoop& loop) : loop_(loop), timer_(loop) {}
+  // `delay_handler` gets the delay of each timer.
+  CpuWaitClock(EventLoop& loop, absl::AnyInvocable<void(Duration)> delay_handler)
+      : loop_(loop), delay_handler_(std::move(delay_handler)), timer_(loop) {}
 
-  // Keeps the clock running for one more interval. An idle disk has no timer.
-  void RecordActivity() {
-    is_active_ = true;
+  void BeginOperation() {
+    ++operation_count_;
+    has_new_operation_ = true;
     if (!timer_.IsPending()) StartTimer();
   }
+  void EndOperation() { --operation_count_; }
   Reading GetReading() const { return {loop_.GetTime(), total_wait_ + GetCurrentWait()}; }
   // For a request that has just been received: it may have been in the socket throughout the current wait.
   Reading GetArrivalReading() const { return {loop_.GetTime() - GetCurrentWait(), total_wait_}; }
@@ -29,22 +35,23 @@ class CpuWaitClock {
   static constexpr Duration kInterval = 25ms;
 
   Duration GetCurrentWait() const {
-    const Duration delay = timer_.IsPending() ? loop_.GetTime() - deadline_ : 0s;
-    return delay > EventLoop::kMaxTimerDelay ? delay : 0s;
+    return std::max<Duration>(loop_.GetTime() - EventLoop::kMaxTimerDelay - deadline_, 0s);
   }
   void StartTimer() {
     deadline_ = loop_.GetTime() + kInterval;
     timer_.Start(kInterval, [this] {
-      if (const Duration delay = loop_.GetTime() - deadline_; delay > EventLoop::kMaxTimerDelay)
-        total_wait_ += delay;
-      if (std::exchange(is_active_, false)) StartTimer();
+      total_wait_ += GetCurrentWait();
+      delay_handler_(loop_.GetTime() - std::exchange(deadline_, MonotonicTime::max()));
+      if (std::exchange(has_new_operation_, false) || operation_count_ > 0) StartTimer();
     });
   }
 
   EventLoop& loop_;
+  absl::AnyInvocable<void(Duration)> delay_handler_;
   Duration total_wait_{};
-  MonotonicTime deadline_;
-  bool is_active_ = false;
+  MonotonicTime deadline_ = MonotonicTime::max();
+  uint64_t operation_count_ = 0;
+  bool has_new_operation_ = false;
   Timer timer_;
 };
 

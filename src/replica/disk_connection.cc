@@ -62,7 +62,7 @@ void DiskConnection::HandleStreamRequest(Frame request) {
       allocation_queries_.push_back(header);
       return AnswerDueAllocationQueries();
     case FrameType::kProbeWrite:
-      return disk_.capacity.WriteProbe(header.length, scope_.Bind([this, header](const absl::Status& status) {
+      return disk_.reporter.WriteProbe(header.length, scope_.Bind([this, header](const absl::Status& status) {
         SendReply(header, status.ok() ? FrameStatus::kOk : FrameStatus::kIoError);
       }));
     case FrameType::kClearIntent:
@@ -241,18 +241,14 @@ void DiskConnection::HandleGetProgress(const Frame& request) {
     if (auto pending = replica == nullptr ? std::nullopt : replica->GetPendingOpenReply(stream))
       *reply.mutable_pending_open() = *std::move(pending);
   }
-  disk_.capacity.ProbeCapacity(DecodeThroughput(message.required_capacity()),
+  disk_.reporter.ProbeCapacity(DecodeThroughput(message.required_capacity()),
                                DecodeThroughput(message.required_share()));
   if (const ReplicaId replica_id = message.reported_replica_id(); replica_id != 0) {
-    disk_.capacity.FillReport(*reply.mutable_overload());
+    disk_.reporter.FillReport(*reply.mutable_overload());
     const auto stream = disk_.stream_keys.find(replica_id);
     if (stream != disk_.stream_keys.end() &&
         guard_.CheckReplicaAccess(replica_id, 0) == AccessGuard::Access::kAllowed)
       disk_.scheduler.ReportStream(stream->second, *reply.mutable_overload());
-  }
-  if (message.requests_load()) {
-    disk_.capacity.FillReport(*reply.mutable_load());
-    reply.mutable_load()->set_write_service_microseconds(disk_.scheduler.MeasureMaxWriteServiceTime() / 1us);
   }
   SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(reply));
 }

@@ -30,7 +30,7 @@ class DiskConnection final : public HostConnection {
   void SendStatus(const FrameHeader& request, const absl::Status& status);
 
   void HandleRequest(Frame request) override;
-  Duration GetLag() const override { return disk_.prober.GetLag(); }
+  Duration GetLag() const override { return disk_.group.GetLag(disk_.loop.GetTime()); }
   void HandleStreamRequest(Frame request);
   // Returns about how many ranges and extents it has visited.
   size_t AnswerAllocationQuery(const FrameHeader& request);

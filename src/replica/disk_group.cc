@@ -49,21 +49,38 @@ int DiskGroup::CountSlowDisks() const {
   return std::ranges::count_if(members_, [](const Member& member) { return member.is_slow.load(); });
 }
 
+Duration DiskGroup::GetUnqueuedDiskLatency(const Member& excluded_member) const {
+  std::vector<Duration> latencies;
+  for (const Member& member : members_) {
+    const Duration latency = member.unqueued_latency;
+    if (&member != &excluded_member && member.disk_id != 0 && latency > 0s) latencies.push_back(latency);
+  }
+  std::ranges::sort(latencies);
+  return latencies.empty() ? 0s : latencies[(latencies.size() - 1) / 2];
+}
+
 void DiskGroup::ProbeServerCapacity(const Throughput& server_rate, MonotonicTime current_time) {
   if (!capacity_probe_handler_ || current_time < next_probe_time_.load()) return;
   next_probe_time_ = current_time + RateHistory::kInterval;
   capacity_probe_handler_(server_rate.Scale(1.0 / members_.size()));
 }
 
+void DiskGroup::RecordLag(Duration lag, MonotonicTime current_time) {
+  constexpr Duration kLagLifetime = 1s;
+  if (lag < GetLag(current_time)) return;
+  lag_ = lag;
+  lag_expiry_time_ = current_time + kLagLifetime;
+}
+
 RecentThroughput DiskGroup::GetRequestThroughput(MonotonicTime current_time) const {
   ThroughputHistory requests;
   for (const Member& member : members_) {
-    requests.AddHistory(member.load.read_requests.GetHistory(current_time));
-    requests.AddHistory(member.load.write_requests.GetHistory(current_time));
-    requests.operations.AddHistory(member.load.write_back_operations.GetHistory(current_time));
+    requests.AddHistory(member.read_requests.GetHistory(current_time));
+    requests.AddHistory(member.write_requests.GetHistory(current_time));
+    requests.operations.AddHistory(member.write_back_operations.GetHistory(current_time));
   }
   // A lagging thread delivers in bursts, of which the period must cover several.
-  return requests.GetRecent(RateHistory::kCurrentPeriod + 2 * server_lag_.GetLag(current_time));
+  return requests.GetRecent(RateHistory::kCurrentPeriod + 2 * GetLag(current_time));
 }
 
 uint64_t DiskGroup::GetServerBandwidth() const {

@@ -5,10 +5,9 @@
 #include <mutex>
 #include <vector>
 
+#include "base/throughput_meter.h"
+#include "replica/congestion_window.h"
 #include "replica/device_accounting.h"
-#include "replica/device_window.h"
-#include "replica/disk_load.h"
-#include "replica/lag_meter.h"
 #include "replica/replica_config.h"
 #include "replica/window_budget.h"
 
@@ -19,10 +18,22 @@ class DiskGroup {
  public:
   // Written only by the thread of its disk.
   struct Member {
+    bool HasBacklog(MonotonicTime current_time) const { return current_time < backlog_end_time.load(); }
+
     std::atomic<DiskId> disk_id{0};  // 0 until mounted.
     std::atomic<uint64_t> bandwidth_bytes_per_second{0};
     std::atomic<bool> is_slow{false};
-    DiskLoad load;
+    ThroughputMeter read_requests;
+    ThroughputMeter write_requests;
+    ThroughputMeter device_operations;
+    RateMeter write_back_operations;
+    std::atomic<MonotonicTime> backlog_end_time;
+    std::atomic<Duration>
+        unqueued_latency;  // The mean over seconds. 0 while guests keep a queue at this disk.
+    // The result of the last CapacityProbe.
+    std::atomic<double> probed_operations_per_second;
+    std::atomic<double> probed_bytes_per_second;
+    std::atomic<MonotonicTime> probe_expiry_time;
     DeviceAccounting accounting;
   };
   // Runs on the thread of a disk whose `is_slow` has changed. Must pass the value to
@@ -36,8 +47,7 @@ class DiskGroup {
 
   const ReplicaConfig& config() const { return config_; }
   const std::vector<Member>& members() const { return members_; }
-  SharedQueueState& shared_queue() { return shared_queue_; }
-  ServerLag& server_lag() { return server_lag_; }
+  SharedQueue& shared_queue() { return shared_queue_; }
   std::atomic<uint64_t>& stream_count() { return stream_count_; }
   Member& GetMember(uint32_t disk_index) { return members_.at(disk_index); }
 
@@ -48,8 +58,16 @@ class DiskGroup {
 
   void NotifyLatencyChange(bool is_slow) const;
   int CountSlowDisks() const;
+  // Returns the median `unqueued_latency` of the other disks that have one, or 0.
+  Duration GetUnqueuedDiskLatency(const Member& excluded_member) const;
   // Asks each disk to show its part of `server_rate`, unless one has just asked.
   void ProbeServerCapacity(const Throughput& server_rate, MonotonicTime current_time);
+
+  // The highest recent wait for a CPU among the threads, which compete for the same ones.
+  void RecordLag(Duration lag, MonotonicTime current_time);
+  Duration GetLag(MonotonicTime current_time) const {
+    return current_time < lag_expiry_time_.load() ? lag_.load() : 0s;
+  }
 
   // Each write-back counts as an operation: it takes CPU time too, and a peer's probe writes cause none.
   RecentThroughput GetRequestThroughput(MonotonicTime current_time) const;
@@ -69,8 +87,9 @@ class DiskGroup {
   std::atomic<MonotonicTime> next_probe_time_;
   std::vector<Member> members_;
   std::atomic<double> background_fraction_;
-  SharedQueueState shared_queue_;
-  ServerLag server_lag_;
+  SharedQueue shared_queue_;
+  std::atomic<Duration> lag_;
+  std::atomic<MonotonicTime> lag_expiry_time_;
   std::atomic<uint64_t> stream_count_;
   std::mutex registration_mutex_;
   WindowBudget background_budget_;

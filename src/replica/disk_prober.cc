@@ -10,7 +10,6 @@ namespace {
 // After this time without a completion the disk is reported as stalled, and probes back off geometrically.
 constexpr Duration kStallDuration = 1s;
 constexpr Duration kSlowProbeInterval = 250ms;
-constexpr uint64_t kMinDeepQueueLength = 16;  // More than the probes of a healthy pause.
 constexpr uint64_t kMaxOutstandingProbeCount = 1024;
 constexpr uint64_t kPersistentErrorCount = 8;
 constexpr Duration kPersistentErrorDuration = 2s;
@@ -21,32 +20,16 @@ Duration GetWaitDuration(const DeviceActivity& activity, MonotonicTime current_t
 
 }  // namespace
 
-DiskProber::DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, DiskGroup& group)
-    : loop_(loop),
-      disk_(disk),
-      store_(store),
-      group_(group),
-      probe_interval_(group.config().probe_interval),
-      lag_meter_(group.server_lag()),
-      timer_(loop) {}
+DiskProber::DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, const ReplicaConfig& config)
+    : loop_(loop), disk_(disk), store_(store), probe_interval_(config.probe_interval), timer_(loop) {}
 
 void DiskProber::HandleOperationStart() {
-  if (!timer_.IsPending()) StartTimer(probe_interval_);
+  if (!timer_.IsPending()) timer_.Start(probe_interval_, [this] { SendDueProbes(); });
 }
 
-void DiskProber::StartTimer(Duration delay) {
-  timer_deadline_ = loop_.GetTime() + delay;
-  timer_.Start(delay, [this] { SendDueProbes(); });
-}
-
-// A poll can restart the timer before it has run.
-void DiskProber::RecordTimerDelay() {
-  const MonotonicTime deadline = std::exchange(timer_deadline_, MonotonicTime::max());
-  const MonotonicTime current_time = loop_.GetTime();
-  // A server that is late without load is pausing, and not overloaded.
-  if (deadline <= current_time - LagMeter::kMinDelay &&
-      !kMinServerCapacity.Exceeds(group_.GetRequestThroughput(current_time).peak))
-    lag_meter_.RecordTimerDelay(current_time - deadline, current_time);
+MonotonicTime DiskProber::GetQueueProgressTime(const DeviceActivity& activity) const {
+  return activity.outstanding_count > 0 ? disk_.model().GetQueueProgressTime(activity.wait_start_time)
+                                        : MonotonicTime{};
 }
 
 void DiskProber::ProbeIfIdle(const pb::ProgressRequest& request) {
@@ -63,8 +46,7 @@ pb::ProgressReply DiskProber::PollProgress(const pb::ProgressRequest& request) {
   const auto get_idle_microseconds = [this](ProbeKind kind) {
     MonotonicTime progress_time = disk_.GetActivity(kind).last_success_time;
     if (kind == ProbeKind::kDurableWrite)
-      progress_time =
-          std::max(progress_time, disk_.window().GetSharedProgressTime(OperationKind::kDurableWrite));
+      progress_time = std::max(progress_time, GetQueueProgressTime(disk_.GetActivity(kind)));
     return std::max<Duration>(loop_.GetTime() - progress_time, 0s) / 1us;
   };
   pb::ProgressReply reply;
@@ -111,23 +93,23 @@ std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& stat
   // Without work, one probe at a time is enough, which spares a disk that is saturated by the other kind.
   Duration delay = has_work || (has_demand && !is_unanswered) ? probe_interval_
                                                               : std::max(probe_interval_, kSlowProbeInterval);
-  // A probe would only join that queue.
-  if (disk_.window().IsQueueMoving(loop_.GetTime())) delay = std::max(delay, kSlowProbeInterval);
-  // A throttled device completes its queue in batches, and probes in each gap would take much of its
-  // capacity.
-  if (activity.outstanding_count >= kMinDeepQueueLength ||
-      (state.last_probe_time <= activity.wait_start_time && disk_.window().IsCongested(loop_.GetTime())))
-    delay = std::max(delay, kMaxThrottlePeriod);
+  // One probe per round trip, so that probes do not multiply with the latency.
+  const OperationKind kind =
+      state.kind == ProbeKind::kRead ? OperationKind::kRead : OperationKind::kDurableWrite;
+  const Duration latency = disk_.model().GetLatency(kind);
+  delay = std::max(delay, std::min(latency, kSlowProbeInterval / 2));
   const Duration wait_duration = GetWaitDuration(activity, state.last_probe_time);
   if (wait_duration >= kStallDuration) delay = wait_duration / 2;
   // A shared queue that moves ahead of the waiting operations shows progress without a probe.
-  const MonotonicTime shared_time = disk_.window().GetSharedProgressTime(
-      state.kind == ProbeKind::kRead ? OperationKind::kRead : OperationKind::kDurableWrite);
-  return std::max({activity.wait_start_time, state.last_probe_time, shared_time}) + delay;
+  if (const MonotonicTime queue_time = GetQueueProgressTime(activity); queue_time > activity.wait_start_time)
+    return std::max(queue_time, state.last_probe_time) + delay;
+  // At a long latency, a gap between starts later becomes one between completions.
+  const MonotonicTime activity_time =
+      latency > kSlowProbeInterval ? activity.last_start_time : activity.wait_start_time;
+  return std::max(activity_time, state.last_probe_time) + delay;
 }
 
 void DiskProber::SendDueProbes() {
-  RecordTimerDelay();
   const MonotonicTime current_time = loop_.GetTime();
   std::optional<Duration> timer_delay;
   for (ProbeState& state : states_) {
@@ -139,7 +121,7 @@ void DiskProber::SendDueProbes() {
       timer_delay = std::min(timer_delay.value_or(probe_interval_), *probe_time - current_time);
     }
   }
-  if (timer_delay) StartTimer(*timer_delay);
+  if (timer_delay) timer_.Start(*timer_delay, [this] { SendDueProbes(); });
   ReportStateChange();
 }
 

@@ -17,7 +17,7 @@ namespace sidewinder {
 // no probe and no timer. See journal/disk-probes.md.
 class DiskProber {
  public:
-  DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, DiskGroup& group);
+  DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, const ReplicaConfig& config);
 
   // Must be called whenever a device operation starts.
   void HandleOperationStart();
@@ -37,8 +37,6 @@ class DiskProber {
   // `handler` may be empty. It runs within one probe interval after either of the two changes.
   void SetStateChangeHandler(std::function<void()> handler) { state_change_handler_ = std::move(handler); }
 
-  // Of the server's threads, measured with their probe timers.
-  Duration GetLag() const { return lag_meter_.GetLag(loop_.GetTime()); }
   uint64_t GetProbeCount() const { return probe_count_; }
 
  private:
@@ -50,8 +48,8 @@ class DiskProber {
   };
 
   std::optional<MonotonicTime> GetNextProbeTime(const ProbeState& state) const;
-  void StartTimer(Duration delay);
-  void RecordTimerDelay();
+  // Returns when operations that are ahead of the outstanding ones last completed.
+  MonotonicTime GetQueueProgressTime(const DeviceActivity& activity) const;
   void SendDueProbes();
   bool HasWork(const ProbeState& state) const;
   void SendProbe(ProbeState& state, StatusCallback callback);
@@ -60,15 +58,12 @@ class DiskProber {
   EventLoop& loop_;
   const MonitoredDisk& disk_;
   Store& store_;
-  const DiskGroup& group_;
   const Duration probe_interval_;
   std::array<ProbeState, 2> states_{{{ProbeKind::kRead}, {ProbeKind::kDurableWrite}}};  // By ProbeKind.
   uint64_t probe_count_ = 0;
   std::function<void()> state_change_handler_;
   bool was_stalled_ = false;
   bool was_failed_ = false;
-  LagMeter lag_meter_;
-  MonotonicTime timer_deadline_ = MonotonicTime::max();
   Timer timer_;
 };
 

@@ -40,7 +40,7 @@ class DiskServiceImpl final : public DiskService {
         options_(std::move(options)),
         member_(group.GetMember(options_.disk_index)),
         device_(loop, disk),
-        disk_(loop, device_, group.shared_queue(), member_.accounting),
+        disk_(loop, device_, group, member_),
         mounter_(loop, disk_, device_, options_.server, options_.bandwidth_bytes_per_second,
                  options_.check_blank_disk, options_.check_cluster, options_.allows_read_only_mount,
                  options_.unix_time,
@@ -131,7 +131,7 @@ class DiskServiceImpl final : public DiskService {
   }
 
   void ProbeCapacity(const Throughput& rate) override {
-    if (IsMounted()) mounted_->capacity.ProbeCapacity(rate, {});
+    if (IsMounted()) mounted_->reporter.ProbeCapacity(rate, {});
   }
 
   void AcceptConnection(DiskId disk_id, std::unique_ptr<Connection> connection,
@@ -226,7 +226,7 @@ class DiskServiceImpl final : public DiskService {
       if (traffic_class == TrafficClass::kBackground)
         mounted_->scheduler.limiter().RecordDeviceBytes(byte_count);
     });
-    disk_.AddCompletionHandler([this](const auto& operation, const auto&, const absl::Status& status) {
+    disk_.AddCompletionHandler([this](const auto& operation, const absl::Status& status) {
       if (status.ok() && operation.kind != OperationKind::kVolatileWrite)
         mounted_->latency_monitor.RecordOperationLatency(loop_.GetTime() - operation.start_time);
     });
@@ -289,7 +289,11 @@ class DiskServiceImpl final : public DiskService {
         sample.replicas.push_back(
             {replica_id, max_bytes, inherited_bytes + head_bytes, replica->traffic(), replica->IsOpen()});
       }
+      for (size_t index = 0; index < kDevicePurposeNames.size(); ++index)
+        member_.accounting.AddTotals(static_cast<DevicePurpose>(index), sample.device_totals);
+      sample.neighbor_latency = group_.GetUnqueuedDiskLatency(member_);
       trend_meter_.AddSample(sample, current_time);
+      member_.unqueued_latency = trend_meter_.HasGuestQueue() ? 0s : trend_meter_.GetDeviceLatency();
     }
     *report.mutable_trend() = trend_meter_.trend();
   }

@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "replica/capacity_meter.h"
 #include "replica/disk_prober.h"
+#include "replica/fair_queue.h"
+#include "replica/load_reporter.h"
 #include "replica/read_latency_monitor.h"
 #include "replica/replica_table.h"
-#include "replica/request_scheduler.h"
 #include "replica/resync_admission.h"
 
 namespace sidewinder {
@@ -16,14 +16,15 @@ struct MountedDisk {
   MountedDisk(EventLoop& loop, MonitoredDisk& disk, std::unique_ptr<Store> mounted_store, DiskGroup& group,
               GenerationStore& generations, uint32_t disk_index, uint64_t bandwidth)
       : loop(loop),
+        group(group),
         store(std::move(mounted_store)),
-        prober(loop, disk, *store, group),
+        prober(loop, disk, *store, group.config()),
         latency_monitor(loop, prober, group, disk_index),
         replica_table(loop, *store, generations),
         scheduler(
             loop, disk, [this] { return store->HasWaitingWrite(); }, group, bandwidth),
-        capacity(loop, disk, group, disk_index, store->GetProbeArea()),
-        admission(loop, group.config()) {
+        reporter(loop, disk, group, disk_index, store->GetProbeArea()),
+        admission(loop, group.config(), [this] { return scheduler.IsContended(); }) {
     store->SetDamageHandler([this] {
       suspect_ranges = store->GetSuspectRanges();
       latency_monitor.NotifySubscribers();
@@ -31,14 +32,15 @@ struct MountedDisk {
   }
 
   EventLoop& loop;
+  DiskGroup& group;
   const std::unique_ptr<Store> store;
   DiskProber prober;
   ReadLatencyMonitor latency_monitor;
   ReplicaTable replica_table;
-  RequestScheduler scheduler;
-  CapacityMeter capacity;
+  FairQueue scheduler;
+  LoadReporter reporter;
   ResyncAdmission admission;
-  std::map<ReplicaId, RequestScheduler::StreamKey> stream_keys;
+  std::map<ReplicaId, FairQueue::StreamKey> stream_keys;
   std::map<ReplicaId, RangeSet> suspect_ranges;  // Those that have not been sent to a host yet.
 
   // Of successful requests.

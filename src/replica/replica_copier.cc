@@ -88,7 +88,7 @@ void ReplicaCopier::CopyNextRange(Copy& copy) {
   disk_.scheduler.SubmitRequest(copy.stream_key, MakeRequest(FrameType::kRead, range));
 }
 
-void ReplicaCopier::StartRequest(Copy& copy, Frame request, const RequestScheduler::StartedRequest& started) {
+void ReplicaCopier::StartRequest(Copy& copy, Frame request, const FairQueue::StartedRequest& started) {
   const FrameHeader& header = request.header;
   const auto finish = [this, &copy, header, started](absl::StatusOr<Buffer> data) {
     disk_.scheduler.FinishRequest(started);

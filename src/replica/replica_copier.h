@@ -25,7 +25,7 @@ class ReplicaCopier {
     uint64_t listed_size = 0;
     std::deque<ByteRange> remaining_ranges;  // Allocated, below `listed_size` and not yet copied.
     std::vector<ByteRange> damaged_ranges;   // Not yet stored as unreadable.
-    RequestScheduler::StreamKey stream_key = 0;
+    FairQueue::StreamKey stream_key = 0;
   };
 
   // Fails if either replica is missing or a host has opened the target.
@@ -35,7 +35,7 @@ class ReplicaCopier {
   // Returns false if `error`, the result of reading `range`, is not damage.
   static bool SplitAtDamage(Copy& copy, ByteRange range, const absl::Status& error);
   void CopyNextRange(Copy& copy);
-  void StartRequest(Copy& copy, Frame request, const RequestScheduler::StartedRequest& started);
+  void StartRequest(Copy& copy, Frame request, const FairQueue::StartedRequest& started);
   void FinishCopy(Copy& copy, absl::Status status);
 
   EventLoop& loop_;

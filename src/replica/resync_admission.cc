@@ -9,14 +9,20 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kActivityInterval = 500ms;
+constexpr Duration kMaxRejoinDelay = 60s;
 constexpr Duration kAgeingHalfLife = 10s;  // A waiting resync ranks as half its size after this time.
 // A resync this many times smaller than every active one does not wait for them, as for a rebuild of hours.
 constexpr uint64_t kOvertakeRatio = 16;
 
 }  // namespace
 
-ResyncAdmission::ResyncAdmission(EventLoop& loop, const ReplicaConfig& config)
-    : loop_(loop), config_(config), admission_timer_(loop), activity_timer_(loop) {}
+ResyncAdmission::ResyncAdmission(EventLoop& loop, const ReplicaConfig& config,
+                                 std::function<bool()> is_contended)
+    : loop_(loop),
+      config_(config),
+      is_contended_(std::move(is_contended)),
+      admission_timer_(loop),
+      activity_timer_(loop) {}
 
 void ResyncAdmission::AddCandidate(Candidate candidate) {
   waiting_.push_back({std::move(candidate), loop_.GetTime()});
@@ -53,6 +59,10 @@ bool ResyncAdmission::HasActiveResyncBelow(uint32_t copy_count) const {
 
 bool ResyncAdmission::CanAdmit(const Entry& entry) const {
   if (HasActiveResyncBelow(entry.candidate.copy_count)) return false;
+  const bool is_contended = is_contended_();
+  if (is_contended && entry.candidate.was_ejected_as_slow &&
+      loop_.GetTime() < entry.start_time + kMaxRejoinDelay)
+    return false;
   uint32_t active_count = 0;
   bool may_overtake = config_.admission_order == AdmissionOrder::kSmallestFirst;
   for (const Entry& admitted : admitted_) {
@@ -61,7 +71,7 @@ bool ResyncAdmission::CanAdmit(const Entry& entry) const {
     ++active_count;
     may_overtake &= entry.candidate.remaining_bytes < admitted.candidate.remaining_bytes / kOvertakeRatio;
   }
-  return active_count < config_.max_resyncs_per_disk || may_overtake;
+  return active_count < (is_contended ? 1 : config_.max_resyncs_per_disk) || may_overtake;
 }
 
 void ResyncAdmission::ScheduleAdmission() {
@@ -79,7 +89,7 @@ void ResyncAdmission::AdmitCandidates() {
     best->start_time = loop_.GetTime();
     best->candidate.admit_handler();
   }
-  if (!admitted_.empty() && !activity_timer_.IsPending()) {
+  if (!(admitted_.empty() && waiting_.empty()) && !activity_timer_.IsPending()) {
     activity_timer_.Start(kActivityInterval, [this] { PollActivity(); });
   }
 }

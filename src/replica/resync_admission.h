@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 
 #include "base/event_loop.h"
@@ -16,6 +17,7 @@ class ResyncAdmission {
     ReplicaId replica_id;
     uint64_t remaining_bytes;
     uint32_t copy_count;  // The readable replicas of its volume.
+    bool was_ejected_as_slow;
     // Neither may call this object.
     Task admit_handler;
     // Returns whether the resync has used its admission since the last call. If not, it stays admitted but
@@ -23,7 +25,9 @@ class ResyncAdmission {
     absl::AnyInvocable<bool()> poll_activity;
   };
 
-  ResyncAdmission(EventLoop& loop, const ReplicaConfig& config);
+  // `is_contended` is FairQueue::IsContended. The disk then admits one resync at a time, and delays those
+  // that would bring back the load for which they were ejected.
+  ResyncAdmission(EventLoop& loop, const ReplicaConfig& config, std::function<bool()> is_contended);
 
   // Requires that the replica is neither waiting nor admitted.
   void AddCandidate(Candidate candidate);
@@ -53,6 +57,7 @@ class ResyncAdmission {
 
   EventLoop& loop_;
   const ReplicaConfig& config_;
+  const std::function<bool()> is_contended_;
   std::list<Entry> waiting_;  // In arrival order.
   std::list<Entry> admitted_;
   Timer admission_timer_;

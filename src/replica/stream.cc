@@ -29,7 +29,7 @@ Buffer HashBlocks(const Buffer& data, uint64_t seed) {
 
 void CountRequest(MountedDisk& disk, const FrameHeader& request, bool is_write_back) {
   const uint64_t byte_count = request.type == FrameType::kWriteZeroes ? 0 : request.length;
-  disk.capacity.RecordRequest(byte_count, request.IsWrite());
+  disk.reporter.RecordRequest(byte_count, request.IsWrite());
   if (request.IsBackground() || is_write_back) {
     disk.background_byte_count += byte_count;
   } else {
@@ -79,7 +79,7 @@ bool Stream::TrackWriteBack(const FrameHeader& request) {
   return true;
 }
 
-void Stream::StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started) {
+void Stream::StartDiskRequest(Frame request, const FairQueue::StartedRequest& started) {
   const bool is_write_back = !request.header.IsSnapshotAccess() && TrackWriteBack(request.header);
   auto finish = [&disk = disk_, self = self_, header = request.header, started,
                  is_write_back](absl::StatusOr<Buffer> data) {
@@ -114,8 +114,9 @@ void Stream::AcquireResync(const FrameHeader& request, const pb::AcquireResyncRe
     recent_background_bytes_ = 0;
     AnswerAcquireRequests();
   };
-  disk_.admission.AddCandidate(
-      {replica_.id(), message.remaining_bytes(), copy_count, admit, [this] { return PollResyncActivity(); }});
+  disk_.admission.AddCandidate({replica_.id(), message.remaining_bytes(), copy_count,
+                                message.was_ejected_as_slow(), admit,
+                                [this] { return PollResyncActivity(); }});
 }
 
 void Stream::ReleaseResync() {

@@ -30,7 +30,7 @@ class Stream {
  private:
   // Returns true if `request` is part of a write-back that an earlier request has announced.
   bool TrackWriteBack(const FrameHeader& request);
-  void StartDiskRequest(Frame request, const RequestScheduler::StartedRequest& started);
+  void StartDiskRequest(Frame request, const FairQueue::StartedRequest& started);
   void AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer> data);
   void AnswerAcquireRequests();
   bool PollResyncActivity();
@@ -38,7 +38,7 @@ class Stream {
   MountedDisk& disk_;
   LocalReplica& replica_;
   ReplyHandler reply_handler_;
-  const RequestScheduler::StreamKey key_;
+  const FairQueue::StreamKey key_;
   // Null after destruction. Shared with the callbacks of started requests.
   const std::shared_ptr<Stream*> self_ = std::make_shared<Stream*>(this);
 

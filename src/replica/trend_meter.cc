@@ -12,6 +12,8 @@ constexpr Duration kMinSampleInterval = 500ms;
 constexpr uint64_t kLoadUnitBytes = 64 * kKiB;
 constexpr double kLoadAveragingSeconds = 5;
 constexpr double kMinReportedLoad = 4;
+constexpr double kMinReportedDeviceMilliseconds = 4;
+constexpr double kMinDeviceOperationRate = 0.01;  // The probes of an idle disk exceed it.
 // A short queue or a fast one leaves little for a move to gain.
 constexpr double kMinSaturatedQueueDepth = 4;
 constexpr Duration kMinSaturatedLatency = 10ms;
@@ -54,6 +56,7 @@ void ReplicaTraffic::StartRequest(const FrameHeader& request, MonotonicTime curr
 
 void ReplicaTraffic::FinishRequest(const FrameHeader& request, MonotonicTime current_time) {
   if (request.IsBackground()) {
+    background_read_count += request.type == FrameType::kRead;
     background_write_count += request.IsWrite();
     return;
   }
@@ -76,22 +79,43 @@ void TrendMeter::AddSample(const DiskSample& sample, MonotonicTime current_time)
   last_sample_time_ = current_time;
   forecast_seconds_ = GetForecastSeconds(sample);
   const GuestInterval guests = UpdateReplicas(sample, interval_seconds, current_time);
+  UpdateDeviceLatency(sample.device_totals, interval_seconds);
   if (interval_seconds == 0) return;
   const double queue_depth = guests.wait_seconds / interval_seconds;
-  // A frozen disk completes nothing, and is not saturated.
+  // A frozen disk completes nothing. One that is no slower than its idle neighbors waits in a queue that they
+  // share, or has their constant latency.
   const bool is_saturated = guests.request_count > 0 && queue_depth >= kMinSaturatedQueueDepth &&
-                            guests.wait_seconds / guests.request_count >= ToSeconds(kMinSaturatedLatency);
+                            guests.wait_seconds / guests.request_count >= ToSeconds(kMinSaturatedLatency) &&
+                            GetDeviceLatency() >= 2 * sample.neighbor_latency;
   UpdateAverage(saturated_fraction_, is_saturated, interval_seconds, kLoadAveragingSeconds);
   UpdateAverage(queue_depth_, queue_depth, interval_seconds, kLoadAveragingSeconds);
   UpdateAverage(requests_per_second_, guests.request_count / interval_seconds, interval_seconds,
                 kLoadAveragingSeconds);
-  if (saturated_fraction_ < kHotSaturatedFraction) {
+  // The extra load of a freeze and of its resync ends by itself.
+  if (saturated_fraction_ < kHotSaturatedFraction || guests.has_resync || guests.request_count == 0) {
     hot_start_time_.reset();
   } else if (!hot_start_time_) {
     hot_start_time_ = current_time;
   }
   UpdateTrend(sample, current_time);
 }
+
+void TrendMeter::UpdateDeviceLatency(const DeviceAccounting::Totals& totals, double interval_seconds) {
+  const DeviceAccounting::Totals last = std::exchange(last_device_totals_, totals);
+  if (interval_seconds == 0) return;
+  UpdateAverage(device_operations_per_second_,
+                (totals.operation_count - last.operation_count) / interval_seconds, interval_seconds,
+                kLoadAveragingSeconds);
+  UpdateAverage(device_queue_depth_, ToSeconds(totals.latency_sum - last.latency_sum) / interval_seconds,
+                interval_seconds, kLoadAveragingSeconds);
+}
+
+Duration TrendMeter::GetDeviceLatency() const {
+  if (device_operations_per_second_ < kMinDeviceOperationRate) return 0s;
+  return std::chrono::duration_cast<Duration>(1s * device_queue_depth_ / device_operations_per_second_);
+}
+
+bool TrendMeter::HasGuestQueue() const { return queue_depth_ >= kMinSaturatedQueueDepth; }
 
 TrendMeter::GuestInterval TrendMeter::UpdateReplicas(const DiskSample& sample, double interval_seconds,
                                                      MonotonicTime current_time) {
@@ -106,6 +130,8 @@ TrendMeter::GuestInterval TrendMeter::UpdateReplicas(const DiskSample& sample, d
       const DiskSample::Replica& last = history.last_sample;
       const double request_count = replica.traffic.guest_request_count - last.traffic.guest_request_count;
       const double byte_count = replica.traffic.guest_byte_count - last.traffic.guest_byte_count;
+      guests.has_resync |= replica.traffic.background_read_count != last.traffic.background_read_count ||
+                           replica.traffic.background_write_count != last.traffic.background_write_count;
       guests.request_count += request_count;
       guests.wait_seconds += replica.traffic.guest_wait_seconds - last.traffic.guest_wait_seconds;
       UpdateAverage(history.load, (request_count + byte_count / kLoadUnitBytes) / interval_seconds,
@@ -134,6 +160,8 @@ void TrendMeter::UpdateTrend(const DiskSample& sample, MonotonicTime current_tim
   trend_.set_load(RoundCoarsely(load_, kMinReportedLoad));
   if (trend_.load() > 0)
     trend_.set_latency_milliseconds(RoundCoarsely(1e3 * queue_depth_ / requests_per_second_, 1));
+  trend_.set_device_latency_milliseconds(
+      RoundCoarsely(GetDeviceLatency() / 1.0ms, kMinReportedDeviceMilliseconds));
   trend_.set_is_saturated(saturated_fraction_ >= kMinSaturatedFraction);
   const Duration hot_duration = current_time - hot_start_time_.value_or(current_time);
   const bool is_hot = hot_duration >= kMinHotDuration && trend_.load() > 0;

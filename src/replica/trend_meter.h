@@ -8,6 +8,7 @@
 #include "base/types.h"
 #include "proto/server.pb.h"
 #include "protocol/frame.h"
+#include "replica/device_accounting.h"
 
 namespace sidewinder {
 
@@ -20,6 +21,7 @@ struct ReplicaTraffic {
 
   uint64_t guest_request_count = 0;
   uint64_t guest_byte_count = 0;
+  uint64_t background_read_count = 0;  // Without the hashes of a scrub.
   uint64_t background_write_count = 0;
   double guest_wait_seconds = 0;  // The integral of `outstanding_count` up to `update_time`.
   int outstanding_count = 0;      // Of guest requests, queued or at the device.
@@ -38,6 +40,9 @@ struct DiskSample {
   uint64_t capacity_bytes = 0;
   uint64_t background_bytes_per_second = 0;  // The limit. Not 0.
   std::vector<Replica> replicas;
+  DeviceAccounting::Totals device_totals;
+  Duration
+      neighbor_latency{};  // The median device latency of the server's other disks that are not saturated.
 };
 
 // Turns samples of a disk into the DiskTrend from which the controller decides on moves. The controller
@@ -47,6 +52,9 @@ class TrendMeter {
   bool IsSampleDue(MonotonicTime current_time) const;
   // Requires IsSampleDue(current_time). Samples should be at most a few seconds apart.
   void AddSample(const DiskSample& sample, MonotonicTime current_time);
+  // Both are moving averages. The second ignores the neighbors.
+  Duration GetDeviceLatency() const;
+  bool HasGuestQueue() const;
   const pb::DiskTrend& trend() const { return trend_; }
 
  private:
@@ -61,9 +69,11 @@ class TrendMeter {
   struct GuestInterval {
     double request_count = 0;
     double wait_seconds = 0;
+    bool has_resync = false;
   };
 
   GuestInterval UpdateReplicas(const DiskSample& sample, double interval_seconds, MonotonicTime current_time);
+  void UpdateDeviceLatency(const DeviceAccounting::Totals& totals, double interval_seconds);
   void UpdateTrend(const DiskSample& sample, MonotonicTime current_time);
 
   std::optional<MonotonicTime> last_sample_time_;
@@ -72,6 +82,9 @@ class TrendMeter {
   double load_ = 0;
   double requests_per_second_ = 0;
   double queue_depth_ = 0;
+  DeviceAccounting::Totals last_device_totals_;
+  double device_operations_per_second_ = 0;
+  double device_queue_depth_ = 0;
   double saturated_fraction_ = 0;
   std::optional<MonotonicTime> hot_start_time_;
   pb::DiskTrend trend_;

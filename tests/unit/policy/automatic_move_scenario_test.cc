@@ -37,6 +37,14 @@ TEST_F(AutomaticMoveScenarioTest, OneReplicaLeavesASharedDiskThatIsOverloaded) {
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
+TEST_F(AutomaticMoveScenarioTest, DisksOfOneBusyDeviceKeepTheirReplicas) {
+  const LimitFault device{.bytes_per_second = 16 * kMiB};  // Its copies share one queue.
+  for (SimulatedServer& server : world_.servers()) server.SetFault(device, /*keeps_disks_healthy=*/true);
+  StartGuests({.mean_interval = 2ms, .max_outstanding_count = 8, .write_fraction = 1});
+  world_.RunFor(90s);
+  EXPECT_THAT(ListMoveCauses(), testing::IsEmpty());
+}
+
 TEST_F(AutomaticMoveScenarioTest, FreezesMoveNothingUntilTheServerFlaps) {
   StartGuests({});
   const auto freeze_server1 = [&](int count) {

@@ -47,6 +47,35 @@ TEST(ResyncAdmissionTest, FollowsTheConfiguredOrder) {
   EXPECT_THAT(GetAdmittedIds(AdmissionOrder::kArrival), ElementsAre(3, 4, 1, 2));
 }
 
+// Returns how long the admission takes on a disk that guests saturate for `overload_duration`.
+Duration MeasureAdmissionDelay(bool was_ejected_as_slow, Duration overload_duration) {
+  TestServer server;
+  const auto guest = server.OpenNewReplica(1);
+  const auto target = server.OpenNewReplica(2);
+  guest->RunRequest(MakeWriteRequest({0, kMaxDataLength}, 1));
+  server.fault_disk().SetFault(LimitFault{.operations_per_second = 200}, 1s + overload_duration);
+  int request_count = 0;
+  std::function<void()> send_read = [&] {
+    if (++request_count > 200 * (1 + overload_duration / 1s)) return;
+    guest->SendRequest(MakeRangeRequest(FrameType::kRead, {0, kBlockSize}),
+                       [&](const Frame&) { send_read(); });
+  };
+  for (int index = 0; index < 64; ++index) send_read();
+  server.scheduler.RunFor(1s);
+  pb::AcquireResyncRequest request;
+  request.set_was_ejected_as_slow(was_ejected_as_slow);
+  const MonotonicTime start_time = server.scheduler.GetTime();
+  const auto reply = target->SendRequest(MakeMessageRequest(FrameType::kAcquireResync, request));
+  while (!reply->has_value()) server.scheduler.RunFor(1ms);
+  return server.scheduler.GetTime() - start_time;
+}
+
+TEST(ResyncAdmissionTest, SlowReplicaRejoinsAfterTheBacklogOrAMinute) {
+  EXPECT_LT(MeasureAdmissionDelay(/*was_ejected_as_slow=*/false, 10s), 10ms);
+  EXPECT_NEAR(ToSeconds(MeasureAdmissionDelay(/*was_ejected_as_slow=*/true, 10s)), 10, 1);
+  EXPECT_NEAR(ToSeconds(MeasureAdmissionDelay(/*was_ejected_as_slow=*/true, 100s)), 60, 1);
+}
+
 TEST(ResyncAdmissionTest, LongWaitOutranksSize) {
   AdmissionScenario scenario;
   scenario.StartResync(1, kGiB);

@@ -48,7 +48,6 @@ TEST_F(StreamTest, ProbeWriteChangesNoData) {
 TEST_F(StreamTest, HugeRequiredCapacityCausesNoLongQueue) {
   server_.fault_disk().SetFault(LimitFault{.bytes_per_second = 20 * kMiB});
   pb::ProgressRequest message;
-  message.set_requests_load(true);
   message.mutable_required_capacity()->set_operations_per_second(1);
   message.mutable_required_capacity()->set_bytes_per_second(1e14);
   client_->RunRequest(MakeMessageRequest(FrameType::kGetProgress, message));

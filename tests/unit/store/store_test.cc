@@ -408,7 +408,7 @@ INSTANTIATE_TEST_SUITE_P(Ranges, SaturatedStoreTest, testing::Values(16 * kMiB, 
 TEST_P(SaturatedStoreTest, NoWriteWaitsForAWholeCheckpoint) {
   constexpr Duration kServiceTime = 2ms;
   MonotonicTime idle_time;
-  // Write-back has a fixed share of the disk, as under RequestScheduler.
+  // Write-back has a fixed share of the disk, as under FairQueue.
   disk->options().get_extra_latency = [&](const auto& operation) -> Duration {
     if (operation.durability == Durability::kDurable || operation.kind == Kind::kFlush) return 5ms;
     idle_time = std::max(idle_time, scheduler.GetTime()) + kServiceTime;

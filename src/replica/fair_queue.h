@@ -6,19 +6,18 @@
 #include <map>
 #include <vector>
 
-#include "base/event_loop.h"
 #include "protocol/time_account.h"
 #include "replica/background_limiter.h"
 #include "replica/monitored_disk.h"
 #include "replica/stream_queue.h"
-#include "replica/write_service_tracker.h"
 
 namespace sidewinder {
 
 // Decides when the requests of one disk's streams, and the store's write-back, start. All start at once while
-// the device window is open. Otherwise they share the device by cost, with start-time fair queueing among
-// these flows: each stream's guest requests, all background requests, and write-back.
-class RequestScheduler {
+// the device has room. Otherwise they share it by cost, with start-time fair queueing among these flows: each
+// stream's guest reads, each stream's guest writes, and write-back. Background requests then get a fixed
+// share.
+class FairQueue {
  public:
   using StreamKey = uint64_t;
 
@@ -26,20 +25,19 @@ class RequestScheduler {
     StreamKey stream_key;
     CreditClass credit_class;
     uint64_t sequence;
+    uint64_t write_byte_count;
     uint64_t background_cost;
     CpuWaitClock::Reading arrival;
     CpuWaitClock::Reading start;  // Or when the store last freed space for it.
-    std::optional<WriteServiceTracker::Handle> write;
   };
   using StartedRequest = std::list<RequestState>::iterator;
-  // Must lead to a later FinishRequest, even if the stream is removed, and must not call the scheduler.
+  // Must lead to a later FinishRequest, even if the stream is removed, and must not call the queue.
   using StartHandler = absl::AnyInvocable<void(Frame request, const StartedRequest& started)>;
 
   // `has_waiting_write` is Store::HasWaitingWrite. Writes then wait here, where they are ordered fairly.
-  RequestScheduler(EventLoop& loop, MonitoredDisk& disk, std::function<bool()> has_waiting_write,
-                   DiskGroup& group, uint64_t disk_bandwidth);
-
-  ~RequestScheduler() { group_.stream_count() -= streams_.size(); }
+  FairQueue(EventLoop& loop, MonitoredDisk& disk, std::function<bool()> has_waiting_write, DiskGroup& group,
+            uint64_t disk_bandwidth);
+  ~FairQueue() { group_.stream_count() -= streams_.size(); }
 
   StreamKey AddStream(StartHandler start_handler);
   // Drops the stream's queued requests.
@@ -52,64 +50,70 @@ class RequestScheduler {
   TimeAccount GetTimeAccount(const StartedRequest& started) const;
   // Sets the fields about the stream's oldest write, and the token.
   void ReportStream(StreamKey stream_key, pb::OverloadReport& report) const;
-
-  Duration MeasureMaxWriteServiceTime() {
-    return writes_.MeasureMaxServiceTime(disk_.window(), loop_.GetTime());
-  }
+  // True while guests wait for a saturated device, or for the server's CPU.
+  bool IsContended() const;
   BackgroundLimiter& limiter() { return limiter_; }
 
  private:
   // The flow with the lowest virtual time goes first.
   using VirtualTime = uint64_t;
 
+  struct Flow {
+    VirtualTime virtual_time = 0;
+    uint32_t started_count = 0;
+    bool is_waiting = false;
+  };
   struct StreamState {
-    StreamKey key;
+    StreamKey key = 0;
     StartHandler start_handler;
     StreamQueue queue;
-    VirtualTime virtual_time = 0;
-    std::array<uint32_t, 3> started_counts{};  // By CreditClass.
-    bool is_waiting = false;                   // It is in waiting_streams_.
-    CreditClass last_class = CreditClass::kRead;
-    MonotonicTime turn_start_time;
-    uint64_t turn_length = 0;  // Consecutive requests of `last_class`.
+    std::array<Flow, 2> flows;  // By CreditClass.
     MonotonicTime last_request_time;
     RateMeter started_cost;  // Of guest requests.
   };
+  // The flows that share the window of reads or that of writes.
+  struct Direction {
+    VirtualTime virtual_time = 0;
+    std::vector<StreamState*> waiting_streams;
+  };
 
-  bool CanStart(const StreamState& stream, CreditClass credit_class) const;
-  bool CanStartWriteBack() const;
-  // Returns the class of the stream's next guest request that can start. Reads and writes alternate.
-  std::optional<CreditClass> SelectGuestClass(const StreamState& stream) const;
+  void HandleCompletion(const DeviceModel::Operation& operation, const absl::Status& status);
   void UpdateWaitingStreams(StreamState& stream);
+  bool HasWaitingGuest() const;
   bool HasWaitingWork() const;
+  bool IsStoreFull() const;
+  bool CanSkipWindow(const StreamState& stream, CreditClass credit_class) const;
 
   void ScheduleDispatch();
   void Dispatch();
   // These return false if nothing could start.
-  bool StartNextOperation(bool& may_start_background);
+  bool StartNextFlow(CreditClass credit_class);
   bool StartBackgroundRequest();
   void StartRequest(StreamState& stream, CreditClass credit_class);
-  void ChargeFlow(VirtualTime& flow_time, uint64_t cost);
+  void ChargeFlow(Direction& direction, VirtualTime& flow_time, uint64_t cost, uint64_t weight,
+                  uint64_t max_credit);
 
   EventLoop& loop_;
   MonitoredDisk& disk_;
+  DeviceModel& model_;
   const std::function<bool()> has_waiting_write_;
   DiskGroup& group_;
   BackgroundLimiter limiter_;
-  CpuWaitClock clock_;
-  std::list<RequestState> started_requests_;  // In start order.
-  std::list<RequestState> unused_nodes_;
-  std::optional<StartedRequest> newest_write_;
-  MonotonicTime overtaking_start_time_;  // The latest start of a durable write that has succeeded.
-  WriteServiceTracker writes_;
   StreamKey last_stream_key_ = 0;
   std::map<StreamKey, StreamState> streams_;
-  std::vector<StreamState*> waiting_streams_;    // Those with a guest request.
-  std::deque<StreamState*> background_streams_;  // Those with a background request, in round-robin order.
-  VirtualTime virtual_time_ = 0;
-  VirtualTime background_time_ = 0;
+  std::array<Direction, 2> directions_;  // By CreditClass.
   VirtualTime write_back_time_ = 0;
-  size_t started_guest_request_count_ = 0;
+  std::deque<StreamState*> background_streams_;  // Those with a background request, in round-robin order.
+  uint64_t background_debt_ = 0;                 // The cost that other flows start before the next one.
+  MonotonicTime background_start_time_;
+  MonotonicTime guest_wait_time_;
+
+  std::list<RequestState> started_requests_;  // In start order.
+  std::list<RequestState> unused_nodes_;
+  std::array<uint64_t, 3> started_counts_{};  // By CreditClass.
+  uint64_t started_write_bytes_ = 0;
+  std::optional<StartedRequest> newest_write_;
+  MonotonicTime overtaking_start_time_;  // The latest start of a durable write that has succeeded.
   bool is_dispatch_posted_ = false;
   Timer window_timer_;
   CallbackScope scope_;

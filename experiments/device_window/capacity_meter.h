@@ -26,7 +26,6 @@ class CapacityMeter {
   void WriteProbe(uint64_t byte_count, StatusCallback callback);
   // Sets the capacities and throughputs.
   void FillReport(pb::LoadReport& report);
-  void FillReport(pb::OverloadReport& report);
 
  private:
   struct MaxCapacity {

@@ -15,20 +15,11 @@ constexpr Duration kMaxBatchedLatency = 600ms;
 // A stream's reads and writes take turns in the ratio of their backlogs, within these bounds.
 constexpr uint64_t kMaxTurnLength = 8;
 constexpr Duration kMaxTurnDuration = 100ms;
-constexpr Duration kHungWriteLead = 300ms;
 // The device window also opens with time.
 constexpr Duration kWindowCheckInterval = 25ms;
 
 uint64_t GetRequestCost(const FrameHeader& request) {
   return kOperationCost + (request.type == FrameType::kWriteZeroes ? 0 : request.length);
-}
-
-TimeAccount MakeTimeAccount(CpuWaitClock::Reading arrival, CpuWaitClock::Reading start,
-                            CpuWaitClock::Reading end) {
-  const auto get_running_time = [](CpuWaitClock::Reading from, CpuWaitClock::Reading to) {
-    return std::max<Duration>(to.time - from.time - (to.cpu_wait - from.cpu_wait), 0s);
-  };
-  return {end.cpu_wait - arrival.cpu_wait, get_running_time(arrival, start), get_running_time(start, end)};
 }
 
 }  // namespace
@@ -39,31 +30,21 @@ RequestScheduler::RequestScheduler(EventLoop& loop, MonitoredDisk& disk,
     : loop_(loop),
       disk_(disk),
       has_waiting_write_(std::move(has_waiting_write)),
-      group_(group),
       limiter_(loop, group, disk_bandwidth, [this] { Dispatch(); }),
-      clock_(loop),
       window_timer_(loop) {
   disk.HoldVolatileWrites([this] { ScheduleDispatch(); });
-  disk.AddCompletionHandler(
-      [this](const auto& operation, const auto& completion, const absl::Status& status) {
-        if (status.ok() && operation.kind == OperationKind::kDurableWrite)
-          overtaking_start_time_ = std::max(overtaking_start_time_, operation.start_time);
-        if (operation.kind == OperationKind::kVolatileWrite && newest_write_ && has_waiting_write_())
-          (*newest_write_)->start = clock_.GetReading();
-        writes_.RecordCompletion(operation, completion, disk_.window(), loop_.GetTime());
-        // A write that waits for space is queued behind the write-back.
-        if (operation.kind == OperationKind::kVolatileWrite && completion.was_queued && has_waiting_write_())
-          writes_.RequeueNewestWrite(loop_.GetTime());
-        ScheduleDispatch();
-      });
+  disk.AddCompletionHandler([this](const auto& operation, const auto& completion, const absl::Status&) {
+    writes_.RecordCompletion(operation, completion, disk_.window(), loop_.GetTime());
+    // A write that waits for space is queued behind the write-back.
+    if (operation.kind == OperationKind::kVolatileWrite && completion.was_queued && has_waiting_write_())
+      writes_.RequeueNewestWrite(loop_.GetTime());
+    ScheduleDispatch();
+  });
 }
 
 RequestScheduler::StreamKey RequestScheduler::AddStream(StartHandler start_handler) {
   const StreamKey key = ++last_stream_key_;
-  StreamState& stream = streams_[key];
-  stream.key = key;
-  stream.start_handler = std::move(start_handler);
-  ++group_.stream_count();
+  streams_.emplace(key, StreamState{key, std::move(start_handler)});
   return key;
 }
 
@@ -72,7 +53,6 @@ void RequestScheduler::RemoveStream(StreamKey stream_key) {
   std::erase(waiting_streams_, stream);
   std::erase(background_streams_, stream);
   streams_.erase(stream_key);
-  --group_.stream_count();
   disk_.window().SetBacklogged(!waiting_streams_.empty());
 }
 
@@ -81,17 +61,12 @@ void RequestScheduler::SubmitRequest(StreamKey stream_key, Frame request) {
   const bool had_waiting_stream = !waiting_streams_.empty();
   if (request.header.IsBackground() && !stream.queue.HasBackgroundRequest())
     background_streams_.push_back(&stream);
-  stream.queue.Push({std::move(request), clock_.GetArrivalReading()});
-  clock_.RecordActivity();
+  stream.queue.Push(std::move(request));
   UpdateWaitingStreams(stream);
   had_waiting_stream ? ScheduleDispatch() : Dispatch();
 }
 
-void RequestScheduler::FinishRequest(const StartedRequest& position) {
-  const RequestState& started = *position;
-  unused_nodes_.splice(unused_nodes_.begin(), started_requests_, position);
-  if (newest_write_ == position) newest_write_.reset();
-  clock_.RecordActivity();
+void RequestScheduler::FinishRequest(const StartedRequest& started) {
   if (started.write) writes_.FinishWrite(*started.write);
   if (const auto entry = streams_.find(started.stream_key); entry != streams_.end())
     --entry->second.started_counts[static_cast<size_t>(started.credit_class)];
@@ -99,42 +74,10 @@ void RequestScheduler::FinishRequest(const StartedRequest& position) {
     limiter_.Release(started.background_cost);
   } else {
     --started_guest_request_count_;
-    const Duration latency = loop_.GetTime() - started.start.time;
+    const Duration latency = loop_.GetTime() - started.start_time;
     loop_.RecordLatency(this, latency < kMaxBatchedLatency ? latency : 0s);
   }
   ScheduleDispatch();
-}
-
-TimeAccount RequestScheduler::GetTimeAccount(const StartedRequest& started) const {
-  return MakeTimeAccount(started->arrival, started->start, clock_.GetReading());
-}
-
-void RequestScheduler::ReportStream(StreamKey stream_key, pb::OverloadReport& report) const {
-  const StreamState& stream = streams_.at(stream_key);
-  const CpuWaitClock::Reading current = clock_.GetReading();
-  const auto report_write = [&](uint64_t sequence, CpuWaitClock::Reading arrival,
-                                CpuWaitClock::Reading start) {
-    *report.mutable_oldest_write() = EncodeTimeAccount(MakeTimeAccount(arrival, start, current));
-    report.set_oldest_write_sequence(sequence);
-    report.set_is_oldest_write_hung(overtaking_start_time_ >=
-                                    start.time + std::max(kHungWriteLead, (current.time - start.time) / 2));
-  };
-  const auto started = std::ranges::find_if(started_requests_, [stream_key](const RequestState& request) {
-    return request.stream_key == stream_key && request.credit_class == CreditClass::kWrite;
-  });
-  if (started != started_requests_.end()) {
-    report_write(started->sequence, started->arrival, started->start);
-  } else if (const QueuedRequest* queued = stream.queue.FindOldestGuestWrite()) {
-    // While the store has no space, every later write shares the fate of the one that waits for it.
-    const CpuWaitClock::Reading start =
-        newest_write_ && has_waiting_write_() ? (*newest_write_)->start : current;
-    report_write(queued->header.sequence, queued->arrival,
-                 start.time > queued->arrival.time ? start : queued->arrival);
-  }
-  const Throughput server = group_.GetRequestThroughput(current.time).current;
-  report.set_has_ejection_token(stream.started_cost.GetHistory(current.time).GetCurrentRate(2s) *
-                                    group_.stream_count() * 2 >=
-                                server.operations_per_second * kOperationCost + server.bytes_per_second);
 }
 
 bool RequestScheduler::CanStart(const StreamState& stream, CreditClass credit_class) const {
@@ -257,30 +200,24 @@ bool RequestScheduler::StartBackgroundRequest() {
 }
 
 void RequestScheduler::StartRequest(StreamState& stream, CreditClass credit_class) {
-  QueuedRequest request = stream.queue.Pop(credit_class);
+  Frame request = stream.queue.Pop(credit_class);
   UpdateWaitingStreams(stream);
-  if (unused_nodes_.empty()) unused_nodes_.emplace_back();
-  const auto position = unused_nodes_.begin();
-  started_requests_.splice(started_requests_.end(), unused_nodes_, position);
-  RequestState& started = *position = {stream.key, credit_class,    request.header.sequence,
-                                       0,          request.arrival, clock_.GetReading()};
+  StartedRequest started{stream.key, credit_class, loop_.GetTime()};
   ++stream.started_counts[static_cast<size_t>(credit_class)];
   if (credit_class == CreditClass::kBackground) {
     started.background_cost = GetBackgroundCost(request.header);
   } else {
     stream.turn_length = credit_class == stream.last_class ? stream.turn_length + 1 : 1;
-    if (stream.turn_length == 1) stream.turn_start_time = started.start.time;
-    stream.started_cost.AddAmount(GetRequestCost(request.header), started.start.time);
+    if (stream.turn_length == 1) stream.turn_start_time = started.start_time;
     stream.last_class = credit_class;
     loop_.RecordClientRequest(stream.last_request_time);
     loop_.RecordQueueDepth(++started_guest_request_count_);
   }
   if (request.header.IsWrite()) {
-    started.write = writes_.StartWrite(started.start.time);
-    newest_write_ = position;
-    disk_.window().ReserveBatchBytes(request.payload.size(), started.start.time);
+    started.write = writes_.StartWrite(started.start_time);
+    disk_.window().ReserveBatchBytes(request.payload.size(), started.start_time);
   }
-  stream.start_handler(std::move(request), position);
+  stream.start_handler(std::move(request), started);
 }
 
 // An idle flow saves no credit.

@@ -25,9 +25,8 @@ class RequestSchedulerTest : public testing::Test {
                            [=, this, &result, flags = request.header.flags](const auto&) {
                              result.max_latency = std::max(result.max_latency, loop_.GetTime() - submit_time);
                              ++result.finished_count;
-                             const RequestScheduler::StreamKey key = started->stream_key;
                              requests_.FinishRequest(started);
-                             if (is_closed_loop) SubmitReads(key, 1, flags);
+                             if (is_closed_loop) SubmitReads(started.stream_key, 1, flags);
                            });
     });
   }
@@ -154,7 +153,7 @@ TEST(StreamQueueTest, OverlappingWritesLeaveInArrivalOrder) {
           MakeRangeRequest(FrameType::kWriteZeroes, {random.DrawIndex(56), random.DrawInteger(1, 8)},
                            random.DrawBool() ? kBackgroundFlag : 0);
       request.header.sequence = ++pushed_count;
-      queue.Push({std::move(request)});
+      queue.Push(std::move(request));
       continue;
     }
     const CreditClass credit_class = random.DrawElement({CreditClass::kWrite, CreditClass::kBackground});

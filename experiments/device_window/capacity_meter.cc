@@ -161,23 +161,6 @@ std::optional<CapacityMeter::MaxCapacity> CapacityMeter::MeasureMaxCapacity() {
                      GetMaxRates(max_capacity_.share, delivered.share)};
 }
 
-void CapacityMeter::FillReport(pb::OverloadReport& report) {
-  pb::LoadReport load;
-  FillReport(load);
-  const pb::Throughput delivered =
-      EncodeThroughput(load_.device_operations.GetHistory(loop_.GetTime()).GetCurrent());
-  const bool has_backlog = load.has_max_device_capacity();
-  *report.mutable_disk()->mutable_delivered() = delivered;
-  *report.mutable_disk()->mutable_sustained() = load.min_device_capacity();
-  report.mutable_disk()->set_has_backlog(has_backlog);
-  *report.mutable_all_disks()->mutable_delivered() = has_backlog ? load.max_device_capacity() : delivered;
-  *report.mutable_all_disks()->mutable_sustained() = load.server_devices();
-  report.mutable_all_disks()->set_has_backlog(has_backlog);
-  *report.mutable_server()->mutable_delivered() = load.server_requests().current();
-  *report.mutable_server()->mutable_sustained() = load.server_writes().current();
-  report.mutable_server()->set_has_backlog(group_.server_lag().GetLag(loop_.GetTime()) > 0s);
-}
-
 void CapacityMeter::FillReport(pb::LoadReport& report) {
   const MonotonicTime current_time = loop_.GetTime();
   ThroughputHistory writes;

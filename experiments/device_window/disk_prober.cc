@@ -1,0 +1,175 @@
+#include "replica/disk_prober.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace sidewinder {
+namespace {
+
+// After this time without a completion the disk is reported as stalled, and probes back off geometrically.
+constexpr Duration kStallDuration = 1s;
+constexpr Duration kSlowProbeInterval = 250ms;
+constexpr uint64_t kMinDeepQueueLength = 16;  // More than the probes of a healthy pause.
+constexpr uint64_t kMaxOutstandingProbeCount = 1024;
+constexpr uint64_t kPersistentErrorCount = 8;
+constexpr Duration kPersistentErrorDuration = 2s;
+
+Duration GetWaitDuration(const DeviceActivity& activity, MonotonicTime current_time) {
+  return activity.outstanding_count > 0 ? current_time - activity.wait_start_time : Duration::zero();
+}
+
+}  // namespace
+
+DiskProber::DiskProber(EventLoop& loop, const MonitoredDisk& disk, Store& store, DiskGroup& group)
+    : loop_(loop),
+      disk_(disk),
+      store_(store),
+      group_(group),
+      probe_interval_(group.config().probe_interval),
+      lag_meter_(group.server_lag()),
+      timer_(loop) {}
+
+void DiskProber::HandleOperationStart() {
+  if (!timer_.IsPending()) StartTimer(probe_interval_);
+}
+
+void DiskProber::StartTimer(Duration delay) {
+  timer_deadline_ = loop_.GetTime() + delay;
+  timer_.Start(delay, [this] { SendDueProbes(); });
+}
+
+// A poll can restart the timer before it has run.
+void DiskProber::RecordTimerDelay() {
+  const MonotonicTime deadline = std::exchange(timer_deadline_, MonotonicTime::max());
+  const MonotonicTime current_time = loop_.GetTime();
+  // A server that is late without load is pausing, and not overloaded.
+  if (deadline <= current_time - LagMeter::kMinDelay &&
+      !kMinServerCapacity.Exceeds(group_.GetRequestThroughput(current_time).peak))
+    lag_meter_.RecordTimerDelay(current_time - deadline, current_time);
+}
+
+void DiskProber::ProbeIfIdle(const pb::ProgressRequest& request) {
+  for (ProbeState& state : states_) {
+    if (!(state.kind == ProbeKind::kRead ? request.skips_read_probe() : request.skips_write_probe()))
+      state.demand_end_time = loop_.GetTime() + 2 * probe_interval_;
+  }
+  SendDueProbes();
+}
+
+pb::ProgressReply DiskProber::PollProgress(const pb::ProgressRequest& request) {
+  ProbeIfIdle(request);
+
+  const auto get_idle_microseconds = [this](ProbeKind kind) {
+    MonotonicTime progress_time = disk_.GetActivity(kind).last_success_time;
+    if (kind == ProbeKind::kDurableWrite)
+      progress_time =
+          std::max(progress_time, disk_.window().GetSharedProgressTime(OperationKind::kDurableWrite));
+    return std::max<Duration>(loop_.GetTime() - progress_time, 0s) / 1us;
+  };
+  pb::ProgressReply reply;
+  reply.set_read_idle_microseconds(get_idle_microseconds(ProbeKind::kRead));
+  reply.set_write_idle_microseconds(get_idle_microseconds(ProbeKind::kDurableWrite));
+  if (const MonotonicTime progress_time = disk_.GetFileSystemProgressTime(); progress_time != MonotonicTime{})
+    reply.set_file_system_idle_microseconds(std::max<Duration>(loop_.GetTime() - progress_time, 0s) / 1us);
+  return reply;
+}
+
+bool DiskProber::IsStalled() const {
+  return std::ranges::any_of(states_, [this](const ProbeState& state) {
+    const DeviceActivity& activity = disk_.GetActivity(state.kind);
+    return activity.unanswered_start_time &&
+           loop_.GetTime() - *activity.unanswered_start_time >= kStallDuration;
+  });
+}
+
+absl::Status DiskProber::GetPersistentError() const {
+  for (const ProbeState& state : states_) {
+    const DeviceActivity& activity = disk_.GetActivity(state.kind);
+    if (activity.consecutive_error_count >= kPersistentErrorCount &&
+        loop_.GetTime() - activity.first_error_time >= kPersistentErrorDuration) {
+      return activity.last_error;
+    }
+  }
+  return disk_.GetSpaceError();
+}
+
+std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& state) const {
+  const DeviceActivity& activity = disk_.GetActivity(state.kind);
+  const bool has_work = HasWork(state);
+  const bool has_demand = loop_.GetTime() < state.demand_end_time;
+  const bool is_unanswered = activity.unanswered_start_time.has_value();
+  if (!has_work && !has_demand && !is_unanswered && activity.consecutive_error_count == 0) {
+    return std::nullopt;
+  }
+
+  // Without work, one probe at a time is enough, which spares a disk that is saturated by the other kind.
+  Duration delay = has_work || (has_demand && !is_unanswered) ? probe_interval_
+                                                              : std::max(probe_interval_, kSlowProbeInterval);
+  // A probe would only join that queue.
+  if (disk_.window().IsQueueMoving(loop_.GetTime())) delay = std::max(delay, kSlowProbeInterval);
+  // A throttled device completes its queue in batches, and probes in each gap would take much of its
+  // capacity.
+  if (activity.outstanding_count >= kMinDeepQueueLength ||
+      (state.last_probe_time <= activity.wait_start_time && disk_.window().IsCongested(loop_.GetTime())))
+    delay = std::max(delay, kMaxThrottlePeriod);
+  const Duration wait_duration = GetWaitDuration(activity, state.last_probe_time);
+  if (wait_duration >= kStallDuration) delay = wait_duration / 2;
+  // A shared queue that moves ahead of the waiting operations shows progress without a probe.
+  const MonotonicTime shared_time = disk_.window().GetSharedProgressTime(
+      state.kind == ProbeKind::kRead ? OperationKind::kRead : OperationKind::kDurableWrite);
+  return std::max({activity.wait_start_time, state.last_probe_time, shared_time}) + delay;
+}
+
+void DiskProber::SendDueProbes() {
+  RecordTimerDelay();
+  const MonotonicTime current_time = loop_.GetTime();
+  std::optional<Duration> timer_delay;
+  for (ProbeState& state : states_) {
+    if (const auto probe_time = GetNextProbeTime(state); probe_time && *probe_time <= current_time) {
+      SendProbe(state, [](const absl::Status&) {});
+    }
+    // At most one interval, since HandleOperationStart keeps a pending timer.
+    if (const auto probe_time = GetNextProbeTime(state)) {
+      timer_delay = std::min(timer_delay.value_or(probe_interval_), *probe_time - current_time);
+    }
+  }
+  if (timer_delay) StartTimer(*timer_delay);
+  ReportStateChange();
+}
+
+void DiskProber::ReportStateChange() {
+  const bool is_stalled = IsStalled();
+  const bool is_failed = !GetPersistentError().ok();
+  if (is_stalled == was_stalled_ && is_failed == was_failed_) return;
+  was_stalled_ = is_stalled;
+  was_failed_ = is_failed;
+  if (state_change_handler_) state_change_handler_();
+}
+
+// Probes are not work, or a disk slower than the interval would be probed for ever.
+bool DiskProber::HasWork(const ProbeState& state) const {
+  return disk_.GetActivity(state.kind).outstanding_count > state.outstanding_count;
+}
+
+void DiskProber::SendReadProbe(StatusCallback callback) {
+  SendProbe(states_[static_cast<size_t>(ProbeKind::kRead)], std::move(callback));
+}
+
+void DiskProber::SendWriteProbe(StatusCallback callback) {
+  SendProbe(states_[static_cast<size_t>(ProbeKind::kDurableWrite)], std::move(callback));
+}
+
+void DiskProber::SendProbe(ProbeState& state, StatusCallback callback) {
+  state.last_probe_time = loop_.GetTime();
+  if (state.outstanding_count >= kMaxOutstandingProbeCount)
+    return callback(absl::ResourceExhaustedError("too many outstanding probes"));
+  ++state.outstanding_count;
+  ++probe_count_;
+  store_.Probe(state.kind, [&state, callback = std::move(callback)](absl::Status status) mutable {
+    --state.outstanding_count;
+    callback(std::move(status));
+  });
+}
+
+}  // namespace sidewinder

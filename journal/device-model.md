@@ -1,0 +1,1 @@
+# One model of a device, and one fair queue

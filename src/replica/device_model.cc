@@ -1,0 +1,73 @@
+#include "replica/device_model.h"
+
+namespace sidewinder {
+namespace {
+
+constexpr uint64_t kMaxJoinedBytes = 2 * kOperationCost;
+constexpr Duration kMinLagDelay = 40ms;
+constexpr Duration kMaxLagGap = 500ms;
+constexpr int kMaxLagGrowthFactor = 4;
+
+}  // namespace
+
+DeviceModel::DeviceModel(EventLoop& loop, DiskGroup& group, DiskGroup::Member& member)
+    : loop_(loop),
+      group_(group),
+      member_(member),
+      clock_(loop, [this](Duration delay) { RecordThreadDelay(delay); }),
+      windows_{{{clock_, group.shared_queue(), group.members().size()},
+                {clock_, group.shared_queue(), group.members().size()}}} {}
+
+// A single pause is no lag, and neither are the delays of a server without load.
+void DeviceModel::RecordThreadDelay(Duration delay) {
+  const MonotonicTime current_time = loop_.GetTime();
+  if (delay < kMinLagDelay || kMinServerCapacity.Exceeds(group_.GetRequestThroughput(current_time).peak))
+    return;
+  if (current_time - delay - last_delay_time_ < kMaxLagGap)
+    group_.RecordLag(std::min(delay, kMaxLagGrowthFactor * last_delay_), current_time);
+  last_delay_ = delay;
+  last_delay_time_ = current_time;
+}
+
+bool DeviceModel::HasRoom(OperationKind kind) const {
+  return windows_[kind != OperationKind::kRead].HasRoom(kind == OperationKind::kDurableWrite ? reserved_bytes_
+                                                                                             : 0);
+}
+
+bool DeviceModel::CanJoinBatch(uint64_t byte_count) const {
+  return reserved_bytes_ > 0 && reserved_bytes_ + byte_count <= kMaxJoinedBytes;
+}
+
+bool DeviceModel::HasRoomForIdleWrite(uint64_t guest_write_count) const {
+  return volatile_write_count_ <= guest_write_count + windows_[1].GetParallelCost() / kOperationCost;
+}
+
+void DeviceModel::RecordBacklog() {
+  member_.backlog_end_time =
+      loop_.GetTime() + std::max(RateHistory::kCurrentPeriod, 2 * windows_[1].base_latency());
+}
+
+DeviceModel::Operation DeviceModel::StartOperation(OperationKind kind, uint64_t byte_count,
+                                                   bool is_progress_probe) {
+  clock_.BeginOperation();
+  if (kind == OperationKind::kDurableWrite && !is_progress_probe)
+    reserved_bytes_ -= std::min(reserved_bytes_, byte_count);
+  volatile_write_count_ += kind == OperationKind::kVolatileWrite;
+  return {kind, byte_count, loop_.GetTime(),
+          windows_[kind != OperationKind::kRead].StartOperation(is_progress_probe ? 0 : GetCost(byte_count))};
+}
+
+void DeviceModel::FinishOperation(Operation& operation, bool is_successful) {
+  const MonotonicTime current_time = loop_.GetTime();
+  clock_.EndOperation();
+  volatile_write_count_ -= operation.kind == OperationKind::kVolatileWrite;
+  CongestionWindow& window = windows_[operation.kind != OperationKind::kRead];
+  operation.was_queued = window.FinishOperation(operation.window_state);
+  if (!is_successful) return;
+  member_.device_operations.AddOperation(operation.byte_count, current_time);
+  if (operation.kind == OperationKind::kVolatileWrite)
+    member_.write_back_operations.AddAmount(1, current_time);
+  if (operation.was_queued && window.IsSaturated()) RecordBacklog();
+}
+
+}  // namespace sidewinder
