@@ -19,7 +19,6 @@ Replica::Replica(MirrorContext& context, pb::ReplicaLocation location, int slot)
 
 // A starved server cannot report its lag. A slow device leaves its server time to answer polls.
 bool Replica::IsBacklogged() const {
-  constexpr Duration kMinQueueDelay = 100ms;
   const MonotonicTime current_time = context_.clock.GetTime();
   return health.GetServerLag(current_time) > 0s ||
          std::max(health.GetQueueDelay(current_time), link.GetPollAge()) > kMinQueueDelay;

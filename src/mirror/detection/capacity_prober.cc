@@ -41,10 +41,10 @@ void CapacityProber::Advance() {
   Replica* peer = context_.replicas.Find(run_->peer_id);
   if (suspect == nullptr || peer == nullptr || !peer->IsWorking() || !suspect->IsRequired()) {
     run_.reset();
-  } else if (IsRunFinished(*suspect, *peer)) {
+  } else if (IsRunFinished(*suspect)) {
     end_time_ = context_.clock.GetTime();
     suspect_throughput_ = GetServerRate(*suspect);
-    was_peer_faster_ = suspect->health.load().HasRecentlyLackedCapacity(peer->slot_index, end_time_);
+    was_peer_faster_ = suspect->health.load().HasRecentlyLackedCapacity(end_time_);
     run_.reset();
   } else {
     SendProbes(*suspect, *peer);
@@ -85,11 +85,11 @@ void CapacityProber::StartRunIfDue() {
   }
 }
 
-bool CapacityProber::IsRunFinished(const Replica& suspect, const Replica& peer) const {
+bool CapacityProber::IsRunFinished(const Replica& suspect) const {
   const MonotonicTime current_time = context_.clock.GetTime();
   const Duration run_time = current_time - run_->start_time;
   const ReplicaLoad& load = suspect.health.load();
-  if (load.HasRecentlyLackedCapacity(peer.slot_index, current_time)) {
+  if (load.HasRecentlyLackedCapacity(current_time)) {
     const Duration min_delay = run_time < kMaxGuestWait ? kLateWriteAge : kHealthyLatency;
     return suspect.link.GetOldestRequestAge(CreditClass::kWrite) < min_delay;
   }

@@ -30,7 +30,7 @@ class CapacityProber {
   bool IsSuspect(const Replica& suspect, Duration min_delay) const;
   bool IsRunDue(const Replica& suspect) const;
   void StartRunIfDue();
-  bool IsRunFinished(const Replica& suspect, const Replica& peer) const;
+  bool IsRunFinished(const Replica& suspect) const;
   void SendProbes(const Replica& suspect, Replica& peer);
   void HandleReply(MonotonicTime send_time, bool is_successful);
 

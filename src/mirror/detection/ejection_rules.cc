@@ -25,6 +25,15 @@ MonotonicTime GetStallCommitTime(const BlockedWriteEvidence& evidence) {
                   evidence.grace_end_time);
 }
 
+// Queue time postpones the request deadline. The wait for a CPU is a queue too, and delays the reports that
+// would show it.
+MonotonicTime GetServiceDeadline(const BlockedWriteEvidence& evidence) {
+  const Duration queue_time = evidence.service_start_time - evidence.send_time;
+  return std::clamp(evidence.service_start_time + kMaxServiceTime, evidence.request_deadline,
+                    evidence.request_deadline + queue_time) +
+         kLagRoundCount * evidence.server_lag;
+}
+
 }  // namespace
 
 DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
@@ -32,24 +41,18 @@ DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
   DecisionList decisions{{kNoProgress,
                           std::min(evidence.earliest_stall_time, evidence.stall_time) - kStallPrepareLead,
                           GetStallCommitTime(evidence), 0}};
+  const MonotonicTime deadline = GetServiceDeadline(evidence);
   for (const BlockedWriteEvidence::Survivor& survivor : evidence.survivors) {
     decisions.front().survivor_mask |= survivor.mask;
     const auto add_decision = [&](EjectionDecision::Cause cause, MonotonicTime commit_time) {
       decisions.push_back({cause, commit_time - kDeadlinePrepareLead, commit_time, survivor.mask});
     };
-    // The wait for a CPU is a queue too, and delays the reports that would show it.
-    const MonotonicTime deadline =
-        std::clamp(evidence.service_start_time + kMaxServiceTime, evidence.request_deadline,
-                   evidence.request_deadline + (evidence.service_start_time - evidence.send_time)) +
-        kLagRoundCount * evidence.server_lag;
+    if (evidence.is_hung) add_decision(kHungWrite, deadline);
+    if (survivor.has_hung_write) continue;
     // No server sees the queues of other processes, so a device is slow only in comparison with the survivor.
-    const MonotonicTime slow_time = evidence.service_start_time + kSlowLatencyFactor * survivor.write_latency;
-    if (evidence.is_hung) {
-      add_decision(kHungWrite, deadline);
-    } else {
-      add_decision(kSlowDevice,
-                   survivor.write_latency > kHealthyLatency ? std::max(deadline, slow_time) : deadline);
-    }
+    const Duration min_service_time =
+        survivor.write_latency > kHealthyLatency ? kSlowLatencyFactor * survivor.write_latency : 0s;
+    add_decision(kSlowDevice, std::max(deadline, evidence.service_start_time + min_service_time));
     if (survivor.low_capacity_time == MonotonicTime::max()) continue;
     const Duration lead = kCapacityDeadlineLead - (evidence.has_ejection_token ? 0s : kMissingTokenDelay);
     add_decision(kLowCapacity,

@@ -45,6 +45,7 @@ struct BlockedWriteEvidence {
     Duration server_lag{};
     // Since when it has shown far more capacity than the suspect.
     MonotonicTime low_capacity_time = MonotonicTime::max();
+    bool has_hung_write = false;
   };
 
   MonotonicTime send_time;

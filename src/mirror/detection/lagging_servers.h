@@ -20,6 +20,10 @@ class LaggingServers {
     // `stated_lag` is that of the server's threads that have run lately, and so omits the most starved ones.
     // Polls need no disk, so those that took longer than a healthy write correct it. Returns the result.
     Duration RecordReply(Duration stated_lag, Duration poll_round_trip, MonotonicTime current_time) {
+      // The reply to a late poll can precede the measurement of that delay.
+      if (stated_lag == 0s && poll_round_trip > kHealthyLatency &&
+          time_.load() > current_time - poll_round_trip - kHealthyLatency)
+        stated_lag = lag_;
       // A server without work measures no lag, so only a prompt reply shows that it has recovered.
       if (stated_lag == 0s) return poll_round_trip > kToleratedServerLag ? GetRoundTrip(current_time) : 0s;
       if (poll_round_trip > std::max(kHealthyLatency, GetRoundTrip(current_time))) {

@@ -52,6 +52,7 @@ Duration ReplicaHealth::RecordWriteLatency(Duration latency, MonotonicTime curre
   const Duration service_time = std::min(latency, current_time - load_.queue_end_time());
   peak_reply_latency_.AddSample(service_time, current_time);
   peak_write_latency_.AddSample(latency, current_time);
+  last_write_reply_time_ = current_time;
   return latency - service_time;
 }
 

@@ -37,7 +37,7 @@ class ReplicaHealth {
   void RecordReadLatency(Duration latency, bool is_delivered, MonotonicTime current_time);
   // Takes the part of a read's or write's round trip that it spent outside the device.
   void RecordQueueDelay(Duration delay, MonotonicTime current_time) {
-    queue_delay_.AddSample(delay, current_time);
+    if (delay > kMinQueueDelay) queue_delay_.AddSample(delay, current_time);
   }
   // The server's ReadLatency. A change discards the host's own, older, samples of read latency.
   void RecordDiskLatency(Duration latency);
@@ -55,12 +55,16 @@ class ReplicaHealth {
   Duration GetServerLag(MonotonicTime time) const {
     return std::max<Duration>(server_lag_.GetPeak(time) - kToleratedServerLag, 0s);
   }
-  // The same as of the last reply, so that it ends soon after the server has recovered.
+  // A lag postpones a stall, and so also the first poll and the preparation of the ejection.
+  Duration GetPollDelay(MonotonicTime time) const { return std::min(GetServerLag(time), kHealthyPause); }
+  // GetServerLag as of the last reply, so that it ends soon after the server has recovered.
   Duration GetCurrentServerLag() const;
-  // The longest recent wait for the link, the server's CPU or its scheduler.
+  // The longest recent wait for the link, the server's CPU or its scheduler. Zero below kMinQueueDelay.
   Duration GetQueueDelay(MonotonicTime time) const { return queue_delay_.GetPeak(time); }
-  // Includes time in queues.
-  Duration GetPeakWriteLatency(MonotonicTime time) const { return peak_write_latency_.GetPeak(time); }
+  // Includes time in queues. It lasts longer without replies, which are far apart on a slow device.
+  Duration GetPeakWriteLatency(MonotonicTime time) const {
+    return peak_write_latency_.GetPeak(std::max(last_write_reply_time_, time - kHealthyLatency));
+  }
   // Writes stand in for reads on a replica that has had none recently.
   Duration GetMedianReadLatency() const { return read_latency_.GetMedian(); }
 
@@ -99,6 +103,7 @@ class ReplicaHealth {
   Duration disk_latency_{};
   MovingMedian read_latency_;
   MonotonicTime last_read_reply_time_;
+  MonotonicTime last_write_reply_time_;
   RecentPeak peak_read_latency_{2s};
   RecentPeak peak_reply_latency_{10s};
   RecentPeak peak_write_latency_{500ms};

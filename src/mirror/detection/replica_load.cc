@@ -41,12 +41,11 @@ void ReplicaLoad::RecordReport(const pb::OverloadReport& report, uint64_t oldest
     busy_time_ = current_time;
   if (report.has_oldest_write() && report.oldest_write_sequence() == oldest_sequence) {
     const TimeAccount account = DecodeTimeAccount(report.oldest_write());
+    if (account.scheduler_wait > kHealthyLatency) busy_time_ = current_time;
     disk_time_ = std::max(disk_time_, account.scheduler_wait + account.device_time);
     return RecordQueueEnd(poll_send_time - account.device_time, current_time);
   }
   // The write or its reply is on the link, behind the data that the stream has delivered.
-  report_.clear_oldest_write();
-  report_.clear_is_oldest_write_hung();
   RecordQueueEnd(stream_reply_time - report_round_trip_, current_time);
 }
 
@@ -75,7 +74,7 @@ bool ReplicaLoad::LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_t
   }
   if (!report_.disk().has_backlog()) return false;
   // Devices with similar long latencies may share a queue, and their rates then show only their windows.
-  if (peer.device_time_ > kHealthyPause && device_time_ < kSlowLatencyFactor * peer.device_time_)
+  if (peer.device_time_ > kMinQueueDelay && device_time_ < kSlowLatencyFactor * peer.device_time_)
     return false;
   // The rate of a disk says nothing about a server that waits for its CPU.
   if (other.server().has_backlog() && !is_volume_faster(2) &&
@@ -102,8 +101,9 @@ MonotonicTime ReplicaLoad::GetLowCapacityTime(int slot_index) const {
   return comparison.lacks_capacity ? comparison.start_time : MonotonicTime::max();
 }
 
-bool ReplicaLoad::HasRecentlyLackedCapacity(int slot_index, MonotonicTime current_time) const {
-  return current_time <= comparisons_[slot_index].last_time + kMaxReportInterval;
+bool ReplicaLoad::HasRecentlyLackedCapacity(MonotonicTime current_time) const {
+  return current_time <=
+         std::ranges::max(comparisons_, {}, &Comparison::last_time).last_time + kMaxReportInterval;
 }
 
 }  // namespace sidewinder

@@ -36,7 +36,8 @@ class ReplicaLoad {
   bool LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_time) const;
   // Returns since when LacksCapacity has held against the peer in `slot_index`, or MonotonicTime::max().
   MonotonicTime GetLowCapacityTime(int slot_index) const;
-  bool HasRecentlyLackedCapacity(int slot_index, MonotonicTime current_time) const;
+  // True if it has held against any peer within the last kMaxReportInterval.
+  bool HasRecentlyLackedCapacity(MonotonicTime current_time) const;
   // True if the oldest write waits for the link or the server's CPU, and not for the disk.
   bool HasPathBacklog() const;
   // The rate of this volume's stored writes and probe writes.
@@ -57,10 +58,11 @@ class ReplicaLoad {
 
   void RecordQueueEnd(MonotonicTime time, MonotonicTime current_time);
 
-  pb::OverloadReport report_;  // Without `oldest_write` unless that is the host's oldest write too.
+  pb::OverloadReport report_;
   MonotonicTime report_time_;
   Duration report_round_trip_{};
-  MonotonicTime busy_time_;  // Of the last report of a backlog, or of a rate that can saturate a link.
+  MonotonicTime
+      busy_time_;  // Of the last report of a backlog, a long wait, or a rate that can saturate a link.
   MonotonicTime queue_end_time_;
   Duration device_time_{};  // Of the last reply to an oldest write.
   Duration disk_time_{};  // The same with the scheduler's wait, or that of the oldest write if it is longer.

@@ -92,12 +92,13 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
       .request_deadline = std::max(arrival_time + context_.config.request_deadline,
                                    send_time + GetMinReplyTimeout(arrival_time, send_time)),
       .stall_time = replica.health.GetStallTime(send_time),
-      .earliest_stall_time = replica.health.GetEarliestStallTime(write.submit_time),
+      .earliest_stall_time =
+          replica.health.GetEarliestStallTime(write.submit_time) + replica.health.GetPollDelay(send_time),
       .latest_stall_time = replica.health.GetLatestStallTime(send_time, replica.link.GetLaggingReplyTime()),
       .grace_end_time = GetGraceEnd(survivor_mask),
       .service_start_time = std::max(send_time, load.queue_end_time()),
       .server_lag = Duration::max(),
-      .is_hung = load.report().is_oldest_write_hung() && load.report_time() > send_time,
+      .is_hung = replica.link.HasHungWrite(),
       .has_ejection_token = load.report().has_ejection_token()};
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     evidence.server_lag = std::min(evidence.server_lag, survivor->health.GetServerLag(current_time));
@@ -105,7 +106,8 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
                                   std::max(survivor->health.GetPeakWriteLatency(current_time),
                                            survivor->link.GetOldestRequestAge(CreditClass::kWrite)),
                                   survivor->health.GetCurrentServerLag(),
-                                  load.GetLowCapacityTime(survivor->slot_index)});
+                                  load.GetLowCapacityTime(survivor->slot_index),
+                                  survivor->link.HasHungWrite()});
   }
   evidence.server_lag = std::max(evidence.server_lag, replica.health.GetServerLag(current_time));
   return evidence;

@@ -56,6 +56,8 @@ inline constexpr Duration kMaxHealthyLag = kHealthyLatency / 2;
 inline constexpr Duration kMaxStallDetectionTime = kDefaultRequestDeadline;
 static_assert(kMaxSilenceTimeout <= kMaxStallDetectionTime && kMaxStallTimeout <= kMaxStallDetectionTime);
 
+// A shorter wait outside the device is no backlog.
+inline constexpr Duration kMinQueueDelay = 100ms;
 // A write of this age makes the host ask all replicas for reports.
 inline constexpr Duration kLateWriteAge = 450ms;
 inline constexpr Duration kReportInterval = 100ms;

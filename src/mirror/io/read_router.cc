@@ -84,7 +84,10 @@ Duration ReadRouter::GetHedgeDelay() const {
   for (const Replica* replica : context_.replicas.Select()) {
     if (!replica->IsInSync()) continue;
     const ReplicaHealth& health = replica->health;
-    min_median_latency = std::min(min_median_latency, health.GetMedianReadLatency());
+    // A median that started at one late read falls slowly.
+    min_median_latency =
+        std::min({min_median_latency, health.GetMedianReadLatency(),
+                  std::max(health.last_read_latency(), kMinReadStallTime / kHedgeLatencyFactor)});
     min_queue_delay = std::min(min_queue_delay, GetQueueDelay(*replica));
     max_disk_latency = std::max(max_disk_latency, health.disk_latency());
     has_recent_read |= health.peak_read_latency().GetPeak(current_time) > 0s;
@@ -101,6 +104,11 @@ bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_m
   const MonotonicTime current_time = context_.clock.GetTime();
   // Replies come in bursts while the servers are short of CPU time, and hedges would add to that load.
   const Duration lag_allowance = kSilentLagRoundCount * target.health.GetServerLag(current_time);
+  const Duration target_delay = target.health.GetQueueDelay(current_time);
+  // One late read does not show that the target is slow.
+  const bool is_target_slow = target_delay > 0s || target.health.disk_latency() > 0s;
+  const Duration target_latency =
+      is_target_slow ? target.health.peak_read_latency().GetPeak(current_time) : 0s;
   MonotonicTime progress_time = send_time;
   bool is_queued = false;
   for (const Replica* replica : context_.replicas.Select(outstanding_mask)) {
@@ -108,8 +116,7 @@ bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_m
     // The read is in a moving queue, such as that of the volume's writes, and would meet one at the target
     // too.
     if (current_time - send_time <
-        std::min(2 * health.GetQueueDelay(current_time),
-                 kQueueImbalanceFactor * target.health.GetQueueDelay(current_time)))
+        std::min(2 * health.GetQueueDelay(current_time), kQueueImbalanceFactor * target_delay))
       return false;
     progress_time = std::max(progress_time, health.last_read_progress_time());
     is_queued |= current_time - health.last_read_reply_time() < kMaxHedgeDelay &&
@@ -117,9 +124,8 @@ bool ReadRouter::AcquireHedge(MonotonicTime send_time, ReplicaMask outstanding_m
   }
   const bool is_balanced =
       is_queued && current_time - send_time < kQueueImbalanceFactor * GetQueueDelay(target);
-  const bool is_stalled =
-      current_time - progress_time - lag_allowance >=
-      std::max({kMinReadStallTime, GetHedgeDelay(), target.health.peak_read_latency().GetPeak(current_time)});
+  const bool is_stalled = current_time - progress_time - lag_allowance >=
+                          std::max({kMinReadStallTime, GetHedgeDelay(), target_latency});
   const bool may_be_lost = current_time - send_time >= kMaxHedgeDelay + kLagRoundCount * lag_allowance;
   if (!is_stalled && (is_balanced || (hedge_budget_ < 1 && !may_be_lost))) return false;
   hedge_budget_ = std::max(hedge_budget_ - 1, 0.0);

@@ -299,7 +299,8 @@ MonotonicTime ReplicaLink::GetStallPollTime() const {
     return std::max({transition_time_ + kOverdueAge, health.last_write_progress_time() + kRecordPollInterval,
                      poll_send_time_ + min_interval});
   }
-  const MonotonicTime stall_time = idle_start + context_.config.stall_timeout;
+  const MonotonicTime stall_time =
+      idle_start + context_.config.stall_timeout + health.GetPollDelay(idle_start);
   const Duration interval = std::min(std::chrono::abs(stall_time - poll_send_time_) / 2, kMaxPollInterval);
   return std::max(stall_time - kStallPrepareLead - kFirstPollLead,
                   poll_send_time_ + std::max(interval, min_interval));
@@ -307,17 +308,19 @@ MonotonicTime ReplicaLink::GetStallPollTime() const {
 
 // The longer the queue, the less a quick decision saves, so a backlog gets fewer reports.
 std::optional<Duration> ReplicaLink::GetReportInterval() const {
-  const bool is_probed = context_.clock.GetTime() < probe_reply_time_ + kReportInterval;
-  std::optional<Duration> interval;
-  for (const Replica* replica : context_.replicas.Select()) {
-    if (!is_open_ || !replica->link.HasLateWrite()) continue;
-    const Duration age = replica->link.GetOldestRequestAge(CreditClass::kWrite);
-    const bool is_compared =
-        replica->health.load().HasRecentlyLackedCapacity(replica_.slot_index, context_.clock.GetTime());
-    interval =
-        std::min(interval.value_or(kMaxReportInterval), is_compared || is_probed ? kReportInterval : age / 4);
+  const ReplicaMask late_mask =
+      context_.replicas.GetMask([](const Replica& replica) { return replica.link.HasLateWrite(); });
+  if (!is_open_ || late_mask == 0) return std::nullopt;
+  const MonotonicTime current_time = context_.clock.GetTime();
+  if (current_time < probe_reply_time_ + kReportInterval) return kReportInterval;
+  // An ejection gains even less if every replica has a backlog.
+  const int factor = (context_.replicas.GetInSyncMask() & ~late_mask) == 0 ? 2 : 1;
+  Duration interval = kMaxReportInterval;
+  for (const Replica* replica : context_.replicas.Select(late_mask)) {
+    if (replica->health.load().HasRecentlyLackedCapacity(current_time)) return kReportInterval;
+    interval = std::min(interval, replica->link.GetOldestRequestAge(CreditClass::kWrite) / 4);
   }
-  return interval;
+  return factor * interval;
 }
 
 void ReplicaLink::PollProgress() {
@@ -359,6 +362,12 @@ const pb::OverloadReport* ReplicaLink::FindSaturatedPeer() const {
 }
 
 bool ReplicaLink::HasLateWrite() const { return GetOldestRequestAge(CreditClass::kWrite) >= kLateWriteAge; }
+
+bool ReplicaLink::HasHungWrite() const {
+  const pb::OverloadReport& report = replica_.health.load().report();
+  return is_open_ && report.is_oldest_write_hung() &&
+         report.oldest_write_sequence() == stream_channel_->GetOldestWriteSequence();
+}
 
 void ReplicaLink::SendPoll(bool requests_report) {
   is_polling_ = true;

@@ -57,6 +57,8 @@ class ReplicaLink final : private RequestChannel::Owner {
   MonotonicTime GetLaggingReplyTime() const;
   // True if a write is at least kLateWriteAge old.
   bool HasLateWrite() const;
+  // True if the server has reported the oldest write as hung.
+  bool HasHungWrite() const;
   int CountRequests(CreditClass credit_class) const {
     return stream_channel_ ? stream_channel_->CountSentRequests(credit_class) : 0;
   }

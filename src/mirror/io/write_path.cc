@@ -36,7 +36,8 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
       } else if (origin == WriteOrigin::kGuest) {
         replica->difference.AddSupersededRange(range);
       }
-    } else if (replica->role() == ReplicaRole::kTarget && replica->link.HasCredit(header)) {
+    } else if (replica->role() == ReplicaRole::kTarget && !replica->difference.is_awaiting_admission() &&
+               replica->link.HasCredit(header)) {
       replica->difference.RecordSentRange(range);
       SendWrite(*replica, header, data);
     } else {

@@ -107,6 +107,7 @@ void ReplicaDifference::StartResync(const OpenState& target, ByteRange volume_ra
   blocks.Remove(partial_blocks);
   unverified_blocks_.Add(blocks);
   last_missed_sequence_ = last_write_sequence;
+  is_awaiting_admission_ = false;
   is_known_ = true;
 }
 

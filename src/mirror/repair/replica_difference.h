@@ -44,6 +44,8 @@ class ReplicaDifference {
   uint64_t source_failure_count() const { return source_failure_count_; }
   // True once the resync has been stuck for so long that no replacement is to be expected.
   bool is_resync_overdue() const { return is_resync_overdue_; }
+  // True while a target gets no guest writes, since they would keep its server from admitting the resync.
+  bool is_awaiting_admission() const { return is_awaiting_admission_; }
   // Counts the blocks that are still to be copied or compared.
   uint64_t GetRemainingByteCount() const;
   // Requires is_known(), and that no write to the sector at `offset` is pending.
@@ -105,6 +107,7 @@ class ReplicaDifference {
   void AddCopiedBytes(uint64_t byte_count) { copied_bytes_ += byte_count; }
   void RecordSourceFailure() { ++source_failure_count_; }
   void SetResyncOverdue(bool is_overdue) { is_resync_overdue_ = is_overdue; }
+  void SetAwaitingAdmission(bool is_awaiting) { is_awaiting_admission_ = is_awaiting; }
   void ResetCopiedBytes() { copied_bytes_ = 0; }
 
  private:
@@ -115,6 +118,7 @@ class ReplicaDifference {
   const uint64_t creation_sequence_;
   bool is_known_ = false;
   bool is_resync_overdue_ = false;
+  bool is_awaiting_admission_ = false;
   BlockSet dirty_blocks_;
   SectorSet dirty_sectors_;  // The sectors of `dirty_blocks_` that may differ.
   SectorSet superseded_sectors_;

@@ -44,6 +44,13 @@ TEST(EjectionRulesTest, SlowSurvivorPostponesAllButAHungWrite) {
   ExpectDecision(evidence, EjectionDecision::Cause::kHungWrite, 1700ms);
 }
 
+TEST(EjectionRulesTest, SurvivorWithAHungWriteLeavesOnlyTheStallRule) {
+  BlockedWriteEvidence evidence = CreateLateWriteEvidence();
+  evidence.survivors[0].low_capacity_time = kBlockedWriteTime;
+  evidence.survivors[0].has_hung_write = true;
+  ExpectDecision(evidence, EjectionDecision::Cause::kNoProgress, 60s);
+}
+
 TEST(EjectionRulesTest, OnlyTheFastSurvivorOfTwoJustifiesTheEjection) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.survivors.push_back({.mask = 2, .write_latency = 1200ms});

@@ -101,6 +101,25 @@ TEST_P(IdleHedgingPerServerTest, SlowWritesDoNotDelayAHedge) {
   EXPECT_LT(ReadDuringFreeze(), 50ms);
 }
 
+TEST_P(IdleHedgingPerServerTest, OneSlowReadDoesNotDelayAHedge) {
+  for (SimulatedServer& server : world_.servers()) {
+    server.SetExtraLatency(0, [delay = Duration(240ms)](const SimulatedDiskOperation& operation) mutable {
+      const bool is_guest_read = operation.kind == SimulatedDiskOperation::Kind::kRead &&
+                                 operation.traffic_class == TrafficClass::kGuest;
+      return is_guest_read ? std::exchange(delay, {}) : Duration();
+    });
+  }
+  EXPECT_GE(Read(), 240ms);
+  for (int count = 0; count < 10; ++count) Read();
+  world_.RunFor(100ms);
+  for (SimulatedServer* server : {&faulty_server_, &world_.servers()[1 - GetParam()]}) {
+    server->SetDiskFault(0, FreezeFault{OperationFilter::kReads});
+    EXPECT_LT(Read(), 50ms);
+    server->ClearFaults();
+    world_.RunFor(10ms);
+  }
+}
+
 TEST_P(IdleHedgingPerServerTest, BurstThatEndedWithoutTrafficDoesNotDelayAHedge) {
   for (SimulatedServer& server : world_.servers()) server.SetFault(kConstant40Ms);
   for (int count = 0; count < 20; ++count) {
