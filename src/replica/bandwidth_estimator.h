@@ -22,8 +22,8 @@ class BandwidthEstimator {
 
   explicit BandwidthEstimator(uint64_t initial_bandwidth);
 
-  // Takes every successful device operation, whatever its traffic class. See DeviceWindow::Completion for
-  // `shows_saturation`.
+  // Takes every successful device operation, whatever its traffic class. `shows_saturation` is
+  // DeviceModel::Operation::was_queued.
   void RecordCompletion(uint64_t byte_count, Duration latency, MonotonicTime current_time,
                         bool shows_saturation = false);
 

@@ -38,6 +38,7 @@ class DeviceModel {
   // Requests wait for the store to free space, at the device's pace.
   void RecordBacklog();
 
+  bool AreBothWindowsSaturated() const { return windows_[0].IsSaturated() && windows_[1].IsSaturated(); }
   bool HasBacklog() const { return member_.HasBacklog(loop_.GetTime()); }
   Duration GetLatency(OperationKind kind) const { return windows_[kind != OperationKind::kRead].latency(); }
   // Returns when a queue of the server last completed an operation that had started by `start_time`. Disks

@@ -17,6 +17,7 @@ constexpr Duration kMaxBatchedLatency = 600ms;
 constexpr uint32_t kMaxQuietCount = 4;
 // Write-back makes up for some of the turns that it loses to writes which join a batch.
 constexpr uint64_t kMaxWriteBackCredit = 2 * kOperationCost;
+constexpr uint64_t kMaxTurnRatio = 8;
 constexpr Duration kHungWriteLead = 300ms;
 // A window also opens with time.
 constexpr Duration kWindowCheckInterval = 25ms;
@@ -24,6 +25,10 @@ constexpr Duration kWindowCheckInterval = 25ms;
 constexpr std::array kGuestClasses{CreditClass::kWrite, CreditClass::kRead};
 
 size_t GetClassIndex(CreditClass credit_class) { return static_cast<size_t>(credit_class); }
+
+CreditClass GetOtherClass(CreditClass credit_class) {
+  return credit_class == CreditClass::kRead ? CreditClass::kWrite : CreditClass::kRead;
+}
 
 uint64_t GetRequestCost(const FrameHeader& request) {
   return GetCost(request.type == FrameType::kWriteZeroes ? 0 : request.length);
@@ -175,7 +180,7 @@ bool FairQueue::CanSkipWindow(const StreamState& stream, CreditClass credit_clas
   if (flow.started_count == 0 && !model_.HasBacklog()) return true;
   return stream.queue.GetLength(credit_class) == 1 &&
          stream.queue.Peek(credit_class)->length <= kOperationCost && flow.started_count < kMaxQuietCount &&
-         flow.virtual_time <= directions_[index].virtual_time;
+         flow.virtual_time <= virtual_time_;
 }
 
 void FairQueue::ScheduleDispatch() {
@@ -198,6 +203,18 @@ void FairQueue::Dispatch() {
   if (!window_timer_.IsPending()) window_timer_.Start(kWindowCheckInterval, [this] { Dispatch(); });
 }
 
+// If reads and writes both meet a queue, it may be the same one. Neither may then run ahead of the other.
+FairQueue::VirtualTime FairQueue::GetMaxStartTime(CreditClass credit_class) const {
+  const size_t other_index = GetClassIndex(GetOtherClass(credit_class));
+  const Direction& other = directions_[other_index];
+  VirtualTime max_time = UINT64_MAX;
+  if (!model_.AreBothWindowsSaturated() || loop_.GetTime() > other.last_start_time + RateHistory::kInterval)
+    return max_time;
+  for (const StreamState* stream : other.waiting_streams)
+    max_time = std::min(max_time, stream->flows[other_index].virtual_time + GetCost(kMaxDataLength));
+  return max_time;
+}
+
 bool FairQueue::StartNextFlow(CreditClass credit_class) {
   const size_t index = GetClassIndex(credit_class);
   Direction& direction = directions_[index];
@@ -205,12 +222,15 @@ bool FairQueue::StartNextFlow(CreditClass credit_class) {
   const bool has_write_back = is_write && disk_.HasHeldWrite();
   if (direction.waiting_streams.empty() && !has_write_back) return false;
   const bool has_room = model_.HasRoom(is_write ? OperationKind::kDurableWrite : OperationKind::kRead);
+  const VirtualTime max_time = GetMaxStartTime(credit_class);
   const bool is_store_full = is_write && IsStoreFull();
   StreamState* best_stream = nullptr;
   VirtualTime best_time = UINT64_MAX;
   for (StreamState* stream : direction.waiting_streams) {
     if (is_store_full) break;
-    if (stream->flows[index].virtual_time >= best_time || !(has_room || CanSkipWindow(*stream, credit_class)))
+    if (stream->flows[index].virtual_time >= best_time ||
+        !((has_room && stream->flows[index].virtual_time <= max_time) ||
+          CanSkipWindow(*stream, credit_class)))
       continue;
     best_stream = stream;
     best_time = stream->flows[index].virtual_time;
@@ -220,13 +240,19 @@ bool FairQueue::StartNextFlow(CreditClass credit_class) {
       (HasWaitingGuest() || is_store_full || model_.HasRoomForIdleWrite(started_counts_[index]))) {
     // While writers wait for write-back, it has their shares.
     const uint64_t weight = is_store_full ? direction.waiting_streams.size() : 0;
-    ChargeFlow(direction, write_back_time_, GetCost(disk_.StartHeldWrite()), std::max<uint64_t>(weight, 1),
+    ChargeFlow(write_back_time_, GetCost(disk_.StartHeldWrite()), std::max<uint64_t>(weight, 1),
                kMaxWriteBackCredit);
     return true;
   }
   if (best_stream == nullptr) return false;
-  ChargeFlow(direction, best_stream->flows[index].virtual_time,
-             GetRequestCost(*best_stream->queue.Peek(credit_class)), 1, 0);
+  // A stream's reads and writes take turns in the ratio of their backlogs, so both wait about equally long.
+  const StreamQueue& queue = best_stream->queue;
+  const uint64_t backlog_ratio = queue.GetLength(GetOtherClass(credit_class)) / queue.GetLength(credit_class);
+  ChargeFlow(
+      best_stream->flows[index].virtual_time,
+      GetRequestCost(*queue.Peek(credit_class)) * std::clamp<uint64_t>(backlog_ratio, 1, kMaxTurnRatio), 1,
+      0);
+  direction.last_start_time = loop_.GetTime();
   StartRequest(*best_stream, credit_class);
   return true;
 }
@@ -285,11 +311,9 @@ void FairQueue::StartRequest(StreamState& stream, CreditClass credit_class) {
 }
 
 // A flow saves at most `max_credit` of the turns that it has not taken.
-void FairQueue::ChargeFlow(Direction& direction, VirtualTime& flow_time, uint64_t cost, uint64_t weight,
-                           uint64_t max_credit) {
-  direction.virtual_time = std::max(direction.virtual_time, flow_time);
-  flow_time = std::max(flow_time, direction.virtual_time - std::min(direction.virtual_time, max_credit)) +
-              cost / weight;
+void FairQueue::ChargeFlow(VirtualTime& flow_time, uint64_t cost, uint64_t weight, uint64_t max_credit) {
+  virtual_time_ = std::max(virtual_time_, flow_time);
+  flow_time = std::max(flow_time, virtual_time_ - std::min(virtual_time_, max_credit)) + cost / weight;
   background_debt_ -= std::min(background_debt_, cost);
 }
 

@@ -73,8 +73,8 @@ class FairQueue {
   };
   // The flows that share the window of reads or that of writes.
   struct Direction {
-    VirtualTime virtual_time = 0;
     std::vector<StreamState*> waiting_streams;
+    MonotonicTime last_start_time;
   };
 
   void HandleCompletion(const DeviceModel::Operation& operation, const absl::Status& status);
@@ -82,6 +82,7 @@ class FairQueue {
   bool HasWaitingGuest() const;
   bool HasWaitingWork() const;
   bool IsStoreFull() const;
+  VirtualTime GetMaxStartTime(CreditClass credit_class) const;
   bool CanSkipWindow(const StreamState& stream, CreditClass credit_class) const;
 
   void ScheduleDispatch();
@@ -90,8 +91,7 @@ class FairQueue {
   bool StartNextFlow(CreditClass credit_class);
   bool StartBackgroundRequest();
   void StartRequest(StreamState& stream, CreditClass credit_class);
-  void ChargeFlow(Direction& direction, VirtualTime& flow_time, uint64_t cost, uint64_t weight,
-                  uint64_t max_credit);
+  void ChargeFlow(VirtualTime& flow_time, uint64_t cost, uint64_t weight, uint64_t max_credit);
 
   EventLoop& loop_;
   MonitoredDisk& disk_;
@@ -102,6 +102,7 @@ class FairQueue {
   StreamKey last_stream_key_ = 0;
   std::map<StreamKey, StreamState> streams_;
   std::array<Direction, 2> directions_;  // By CreditClass.
+  VirtualTime virtual_time_ = 0;
   VirtualTime write_back_time_ = 0;
   std::deque<StreamState*> background_streams_;  // Those with a background request, in round-robin order.
   uint64_t background_debt_ = 0;                 // The cost that other flows start before the next one.
