@@ -49,22 +49,18 @@ void ReplicaLoad::RecordReport(const pb::OverloadReport& report, uint64_t oldest
   RecordQueueEnd(stream_reply_time - report_round_trip_, current_time);
 }
 
-bool ReplicaLoad::HasPathBacklog() const {
-  return report_.has_server() && !report_.disk().has_backlog() && disk_time_ < kLateWriteAge / 2;
-}
-
-Throughput ReplicaLoad::GetVolumeRate(MonotonicTime current_time) const {
-  return volume_writes_.GetHistory(current_time).GetCurrent();
+bool ReplicaLoad::HasPathBacklog(MonotonicTime current_time) const {
+  return current_time < report_time_ + kReportLifetime && !report_.disk().has_backlog() && disk_time_ < kLateWriteAge / 2;
 }
 
 bool ReplicaLoad::LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_time) const {
   if (current_time > std::min(report_time_, peer.report_time_) + kReportLifetime) return false;
   const pb::OverloadReport& other = peer.report_;
   const auto is_volume_faster = [&](double factor) {
-    return peer.GetVolumeRate(current_time).Exceeds(GetVolumeRate(current_time).Scale(factor));
+    return peer.volume_writes_.GetHistory(current_time).GetCurrent().Exceeds(volume_writes_.GetHistory(current_time).GetCurrent().Scale(factor));
   };
   const pb::Throughput& server_rate = report_.server().delivered();
-  if (HasPathBacklog()) {
+  if (HasPathBacklog(current_time)) {
     if (report_.server().has_backlog())
       return ExceedsByFactor(other.server().delivered(), server_rate, kCapacityFactor);
     // The servers' rates exclude that other volumes take the link, and the volume's that the host is the
@@ -101,8 +97,8 @@ MonotonicTime ReplicaLoad::GetLowCapacityTime(int slot_index) const {
   return comparison.lacks_capacity ? comparison.start_time : MonotonicTime::max();
 }
 
-bool ReplicaLoad::HasRecentlyLackedCapacity(MonotonicTime current_time) const {
-  return current_time <=
+bool ReplicaLoad::HasRecentlyLackedCapacity(MonotonicTime time) const {
+  return time <=
          std::ranges::max(comparisons_, {}, &Comparison::last_time).last_time + kMaxReportInterval;
 }
 

@@ -36,16 +36,13 @@ class ReplicaLoad {
   bool LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_time) const;
   // Returns since when LacksCapacity has held against the peer in `slot_index`, or MonotonicTime::max().
   MonotonicTime GetLowCapacityTime(int slot_index) const;
-  // True if it has held against any peer within the last kMaxReportInterval.
-  bool HasRecentlyLackedCapacity(MonotonicTime current_time) const;
+  // True if it has held against any peer since kMaxReportInterval before `time`.
+  bool HasRecentlyLackedCapacity(MonotonicTime time) const;
   // True if the oldest write waits for the link or the server's CPU, and not for the disk.
-  bool HasPathBacklog() const;
-  // The rate of this volume's stored writes and probe writes.
-  Throughput GetVolumeRate(MonotonicTime current_time) const;
+  bool HasPathBacklog(MonotonicTime current_time) const;
 
   const pb::OverloadReport& report() const { return report_; }
   Duration device_time() const { return device_time_; }
-  MonotonicTime report_time() const { return report_time_; }
   // Until when the unanswered writes are known to have waited in a queue that moves.
   MonotonicTime queue_end_time() const { return queue_end_time_; }
 
@@ -66,7 +63,7 @@ class ReplicaLoad {
   MonotonicTime queue_end_time_;
   Duration device_time_{};  // Of the last reply to an oldest write.
   Duration disk_time_{};  // The same with the scheduler's wait, or that of the oldest write if it is longer.
-  ThroughputMeter volume_writes_;
+  ThroughputMeter volume_writes_;  // Probe writes included.
   std::array<Comparison, kMaxReplicaCount> comparisons_;  // By the peer's slot.
 };
 
