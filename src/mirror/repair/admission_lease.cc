@@ -28,7 +28,6 @@ bool AdmissionLease::AcquireAdmission() {
 void AdmissionLease::SendRequest(int copy_count) {
   requested_copy_count_ = copy_count;
   is_request_outstanding_ = true;
-  target_.difference.SetAwaitingAdmission(!was_admitted_ && target_.ejections.was_slow());
   pb::AcquireResyncRequest request;
   request.set_remaining_bytes(target_.difference.GetRemainingByteCount());
   request.set_copy_count(copy_count);
@@ -37,8 +36,6 @@ void AdmissionLease::SendRequest(int copy_count) {
                     scope_.Bind([this](const FrameHeader&, const Frame& reply) {
                       is_request_outstanding_ = false;
                       grant_time_.reset();
-                      was_admitted_ |= IsSuccessful(reply);
-                      target_.difference.SetAwaitingAdmission(false);
                       if (IsSuccessful(reply)) grant_time_ = context_.clock.GetTime();
                     }));
 }
@@ -47,7 +44,6 @@ void AdmissionLease::ReleaseAdmission() {
   if (!is_request_outstanding_ && !grant_time_) return;
   is_request_outstanding_ = false;
   grant_time_.reset();
-  target_.difference.SetAwaitingAdmission(false);
   scope_.Reset();
   target_.link.Send({.type = FrameType::kReleaseResync}, {}, [](const FrameHeader&, const Frame&) {});
 }

@@ -25,7 +25,6 @@ class AdmissionLease {
   Replica& target_;
   int requested_copy_count_ = 0;
   bool is_request_outstanding_ = false;
-  bool was_admitted_ = false;
   std::optional<MonotonicTime> grant_time_;
   CallbackScope scope_;
 };

@@ -42,6 +42,7 @@ class Resync {
   AdmissionLease admission_{context_, target_};
   std::optional<Comparison> comparison_;
   bool is_comparison_prepared_ = false;
+  bool was_admitted_ = false;
   uint64_t join_sequence_ = 0;  // The last write that was submitted before the target was required.
   BlockCopier copier_;
   ProgressRecorder progress_recorder_;
