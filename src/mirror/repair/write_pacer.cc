@@ -17,6 +17,8 @@ constexpr Duration kMaxTargetSilence = kAllowedLag / 2;
 constexpr double kMaxCapacityRatio = 6;
 // The source may still need kHealthyLatency after the hold.
 constexpr Duration kMaxHoldTime = kMaxPlannedWait - kHealthyLatency;
+// The limit for a volume with its own queue on the source, until the resync is overdue.
+constexpr Duration kMaxQueuedHoldTime = 4s;
 // The limit of a hold beside a source with a long tail.
 constexpr Duration kMinHoldTime = 300ms;
 constexpr Duration kTailMemory = 30s;
@@ -74,9 +76,12 @@ bool WritePacer::HasLateTrailingWrite(const Replica& target) const {
          target.link.GetOldestRequestAge(CreditClass::kWrite) > kHealthyLatency && source_queue_time_ == 0s;
 }
 
-Duration WritePacer::GetMaxHoldTime(uint64_t held_bytes) const {
+Duration WritePacer::GetMaxHoldTime(uint64_t held_bytes, bool is_resync_overdue) const {
   // The volume has a queue on the source, for which the slowest paced target needs this long.
-  if (source_queue_time_ > 0s) return std::chrono::round<Duration>(kMaxCapacityRatio * source_queue_time_);
+  if (source_queue_time_ > 0s) {
+    const auto hold_time = std::chrono::round<Duration>(kMaxCapacityRatio * source_queue_time_);
+    return is_resync_overdue ? hold_time : std::min(hold_time, kMaxQueuedHoldTime);
+  }
   if (held_bytes >= kDeepQueueBytes) return std::max(kMaxHoldTime, kMaxPlannedWait - peak_source_latency_);
   // A write can meet the source's tail in two consecutive disk operations.
   return std::clamp(kMaxPlannedWait - 2 * tail_latency_, kMinHoldTime, kMaxHoldTime);
@@ -118,7 +123,7 @@ bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time, ui
                            HasLateTrailingWrite(*target) || !target->link.HasCredit(header);
     const bool is_far_slower = kMaxCapacityRatio * reply_count < source_reply_count_;
     if (!is_behind || (is_far_slower && !target->difference.is_resync_overdue())) continue;
-    const MonotonicTime hold_end_time = hold_time + GetMaxHoldTime(held_bytes);
+    const MonotonicTime hold_end_time = hold_time + GetMaxHoldTime(held_bytes, target->difference.is_resync_overdue());
     if (!context_.clock.CheckDeadline(std::min(hold_end_time, replies.last_time + kMaxTargetSilence)))
       return true;
   }

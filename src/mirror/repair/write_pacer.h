@@ -39,7 +39,7 @@ class WritePacer {
   double GetReplyCount(const Replica& target) const;
   bool HasLateTrailingWrite(const Replica& target) const;
   void UpdateQueueTime(WriteCounts counts);
-  Duration GetMaxHoldTime(uint64_t held_bytes) const;
+  Duration GetMaxHoldTime(uint64_t held_bytes, bool is_resync_overdue) const;
 
   MirrorContext& context_;
   std::array<TargetReplies, kMaxReplicaCount> target_replies_;  // By slot.

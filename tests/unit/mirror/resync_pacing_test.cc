@@ -67,6 +67,13 @@ TEST_P(ResyncConvergenceTest, GuestIsPacedToASlowerTarget) {
 INSTANTIATE_TEST_SUITE_P(PercentAndDepth, ResyncConvergenceTest,
                          testing::Values(std::tuple(70, 16), std::tuple(50, 16), std::tuple(50, 1024)));
 
+// The source alone needs about 2 s for this queue.
+TEST_F(ResyncPacingTest, HoldBehindADeepQueueIsBounded) {
+  StartResync(48 * kMiB, 30);
+  RunWrites({kVolumeId}, 1024, 25s);
+  EXPECT_LT(guest_.statistics().max_latency / 1ms, 6000);
+}
+
 TEST_F(ResyncPacingTest, GuestIsNotPacedToATargetWithATenthOfTheCapacity) {
   StartResync(24 * kMiB, 10);
   RunWrites({kVolumeId}, 16, 4s);
