@@ -6,8 +6,8 @@
 namespace sidewinder {
 namespace {
 
-// Probes are sent at up to this multiple of the suspect server's rate, which is clamped to these bounds. A lossy
-// link delivers in bursts, and a suspect above the upper bound is not worth the traffic.
+// Probes are sent at up to this multiple of the suspect server's rate, which is clamped to these bounds. A
+// lossy link delivers in bursts, and a suspect above the upper bound is not worth the traffic.
 constexpr double kProbeRateFactor = 1.5 * kCapacityFactor;
 constexpr Throughput kMinSuspectRate{500, 8 * kMiB};
 constexpr Throughput kMaxSuspectRate{10'000, 85 * kMiB};
@@ -43,7 +43,8 @@ void CapacityProber::Advance() {
 // The last result stands until the suspect gets much slower, or a successful run may now lead to an ejection.
 bool CapacityProber::IsRunDue(const Replica& suspect, const Throughput& suspect_rate) const {
   const Duration run_age = context_.clock.GetTime() - run_start_time_;
-  const bool has_succeeded = suspect.health.load().HasRecentlyLackedCapacity(run_start_time_ + kProbeRunDuration / 2);
+  const bool has_succeeded =
+      suspect.health.load().HasRecentlyLackedCapacity(run_start_time_ + kProbeRunDuration / 2);
   return run_age >= kProbeRunDuration &&
          (run_age >= kProbeRepeatInterval || run_suspect_rate_.Exceeds(suspect_rate.Scale(2)) ||
           (has_succeeded && suspect.link.GetOldestRequestAge(CreditClass::kWrite) >= kHealthyLatency));
@@ -53,7 +54,8 @@ void CapacityProber::SendProbes(Replica& peer, const Throughput& suspect_rate) {
   context_.clock.WakeAfter(5ms);
   // Probes have the mean size of the suspect's requests.
   const double mean_size = suspect_rate.bytes_per_second / std::max(suspect_rate.operations_per_second, 1.0);
-  const uint64_t size = std::clamp(AlignDown(static_cast<uint64_t>(mean_size), kBlockSize), kBlockSize, kMaxDataLength);
+  const uint64_t size =
+      std::clamp(AlignDown(static_cast<uint64_t>(mean_size), kBlockSize), kBlockSize, kMaxDataLength);
   const double base_rate =
       std::max({suspect_rate.operations_per_second, suspect_rate.bytes_per_second / size,
                 std::min(kMinSuspectRate.operations_per_second, kMinSuspectRate.bytes_per_second / size)});
@@ -66,13 +68,15 @@ void CapacityProber::SendProbes(Replica& peer, const Throughput& suspect_rate) {
          peer.link.CountRequests(CreditClass::kControl) < kMaxProbeCount) {
     outstanding_bytes_ += size;
     next_send_time_ += std::chrono::round<Duration>(1s / (kProbeRateFactor * base_rate));
-    peer.link.Send(header, Buffer::AllocateZeroed(size), [this, size, send_time](const FrameHeader&, const Frame& reply) {
-      const bool is_prompt = IsSuccessful(reply) && context_.clock.GetTime() - send_time <= kMaxProbeLatency;
-      if (!is_prompt) window_bytes_ = std::max(window_bytes_ - size / 2.0, 0.0);
-      if (is_prompt && next_send_time_ <= context_.clock.GetTime()) window_bytes_ += size;
-      outstanding_bytes_ -= size;
-      if (is_prompt) context_.clock.WakeNow();
-    });
+    peer.link.Send(header, Buffer::AllocateZeroed(size),
+                   [this, size, send_time](const FrameHeader&, const Frame& reply) {
+                     const bool is_prompt =
+                         IsSuccessful(reply) && context_.clock.GetTime() - send_time <= kMaxProbeLatency;
+                     if (!is_prompt) window_bytes_ = std::max(window_bytes_ - size / 2.0, 0.0);
+                     if (is_prompt && next_send_time_ <= context_.clock.GetTime()) window_bytes_ += size;
+                     outstanding_bytes_ -= size;
+                     if (is_prompt) context_.clock.WakeNow();
+                   });
   }
 }
 

@@ -50,14 +50,17 @@ void ReplicaLoad::RecordReport(const pb::OverloadReport& report, uint64_t oldest
 }
 
 bool ReplicaLoad::HasPathBacklog(MonotonicTime current_time) const {
-  return current_time < report_time_ + kReportLifetime && !report_.disk().has_backlog() && disk_time_ < kLateWriteAge / 2;
+  return current_time < report_time_ + kReportLifetime && !report_.disk().has_backlog() &&
+         disk_time_ < kLateWriteAge / 2;
 }
 
 bool ReplicaLoad::LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_time) const {
   if (current_time > std::min(report_time_, peer.report_time_) + kReportLifetime) return false;
   const pb::OverloadReport& other = peer.report_;
   const auto is_volume_faster = [&](double factor) {
-    return peer.volume_writes_.GetHistory(current_time).GetCurrent().Exceeds(volume_writes_.GetHistory(current_time).GetCurrent().Scale(factor));
+    return peer.volume_writes_.GetHistory(current_time)
+        .GetCurrent()
+        .Exceeds(volume_writes_.GetHistory(current_time).GetCurrent().Scale(factor));
   };
   const pb::Throughput& server_rate = report_.server().delivered();
   if (HasPathBacklog(current_time)) {
@@ -98,8 +101,7 @@ MonotonicTime ReplicaLoad::GetLowCapacityTime(int slot_index) const {
 }
 
 bool ReplicaLoad::HasRecentlyLackedCapacity(MonotonicTime time) const {
-  return time <=
-         std::ranges::max(comparisons_, {}, &Comparison::last_time).last_time + kMaxReportInterval;
+  return time <= std::ranges::max(comparisons_, {}, &Comparison::last_time).last_time + kMaxReportInterval;
 }
 
 }  // namespace sidewinder

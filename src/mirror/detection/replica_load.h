@@ -63,7 +63,7 @@ class ReplicaLoad {
   MonotonicTime queue_end_time_;
   Duration device_time_{};  // Of the last reply to an oldest write.
   Duration disk_time_{};  // The same with the scheduler's wait, or that of the oldest write if it is longer.
-  ThroughputMeter volume_writes_;  // Probe writes included.
+  ThroughputMeter volume_writes_;                         // Probe writes included.
   std::array<Comparison, kMaxReplicaCount> comparisons_;  // By the peer's slot.
 };
 

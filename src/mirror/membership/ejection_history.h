@@ -17,7 +17,9 @@ class EjectionHistory {
   // The last ejection was for slowness, so the rejoin would bring the load back.
   void RecordSlowness() { was_slow_ = true; }
   void RecordRejoin(MonotonicTime current_time) {
- last_rejoin_time_ = current_time; was_slow_ = false; }
+    last_rejoin_time_ = current_time;
+    was_slow_ = false;
+  }
 
   bool was_slow() const { return was_slow_; }
   MonotonicTime GetEarliestRejoinTime() const {

@@ -113,7 +113,8 @@ bool Resync::PrepareComparison() {
 void Resync::TransferBlocks() {
   const bool is_admitted = admission_.AcquireAdmission();
   was_admitted_ |= is_admitted;
-  // Other targets take guest writes at once, which would otherwise have to be copied within the resync's limit.
+  // Other targets take guest writes at once, which would otherwise have to be copied within the resync's
+  // limit.
   target_.difference.SetAwaitingAdmission(!was_admitted_ && target_.ejections.was_slow());
   copier_.SetPaused(!is_admitted);
   if (comparison_) comparison_->SetPaused(!is_admitted);

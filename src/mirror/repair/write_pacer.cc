@@ -123,7 +123,8 @@ bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time, ui
                            HasLateTrailingWrite(*target) || !target->link.HasCredit(header);
     const bool is_far_slower = kMaxCapacityRatio * reply_count < source_reply_count_;
     if (!is_behind || (is_far_slower && !target->difference.is_resync_overdue())) continue;
-    const MonotonicTime hold_end_time = hold_time + GetMaxHoldTime(held_bytes, target->difference.is_resync_overdue());
+    const MonotonicTime hold_end_time =
+        hold_time + GetMaxHoldTime(held_bytes, target->difference.is_resync_overdue());
     if (!context_.clock.CheckDeadline(std::min(hold_end_time, replies.last_time + kMaxTargetSilence)))
       return true;
   }
