@@ -12,7 +12,7 @@ struct MirrorConfig {
   Duration stall_timeout = kDefaultStallTimeout;
   // With progress, it is ejected once one write has waited this long, unless a queue explains that.
   Duration request_deadline = kDefaultRequestDeadline;
-  // Interval between progress polls while a request is overdue.
+  // The shortest interval between progress polls.
   Duration poll_interval = 25ms;
   // An unavailable replica is ejected after this long even if no write waits for it.
   Duration unavailable_timeout = 90s;

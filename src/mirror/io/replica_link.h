@@ -17,7 +17,7 @@ class Replica;
 // a request is overdue, and keeps the replica's health, mark and open reply current. It resends nothing.
 class ReplicaLink final : private RequestChannel::Owner {
  public:
-  // A request is overdue, and polling starts, after this time.
+  // An unanswered request wakes the mirror at this interval.
   static constexpr Duration kOverdueAge = 50ms;
 
   ReplicaLink(MirrorContext& context, Replica& replica);
