@@ -37,8 +37,7 @@ TEST(BurstTest, GraduallyRisingLatencyIsNotTakenForAQueue) {
       {.latency = {100ms, 300ms}, .duration = 4s, .seed = 240, .ramp_duration = 1s, .disk_count = 4});
 }
 
-// Open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
-TEST(BurstTest, DISABLED_LatencyRisesOnTwelveDisks) {
+TEST(BurstTest, LatencyRisesOnTwelveDisks) {
   ExpectBurstIsServed({.latency = {280ms, 300ms},
                        .slow_server_count = 1,
                        .duration = 4s,

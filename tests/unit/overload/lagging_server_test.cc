@@ -95,8 +95,8 @@ TEST(LaggingServerTest, RecoveredSurvivorExcusesNoStoppedServer) {
               testing::SizeIs(2));
 }
 
-// An open bug. Each server has four disks behind one limit, and pauses at random for up to 200 ms.
-TEST(LaggingServerTest, DISABLED_EqualSharedLimitsUnderLag) {
+// Each server has four disks behind one limit, and pauses at random for up to 200 ms.
+TEST(LaggingServerTest, EqualSharedLimitsUnderLag) {
   ConfigureTrace(spdlog::level::err);
   World world({.seed = 7,
                .disks_per_server = 4,

@@ -138,17 +138,16 @@ void ExpectNoEjectionOrQuietWaitAtAVeryLowLimit(uint64_t seed) {
 
 TEST(OverloadTest, WaitInAQueueOfManyDisksIsQueueTime) { ExpectNoEjectionOrQuietWaitAtAVeryLowLimit(1); }
 
-// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
-TEST(OverloadTest, DISABLED_ManyDisksShareALimit) {
+TEST(OverloadTest, ManyDisksShareALimit) {
   ExpectTargetsMet(
       {.bottleneck = Bottleneck::kDiskIops, .depth = 16, .busy_volume_count = 30, .disk_count = 24});
 }
 
-TEST(OverloadTest, DISABLED_ManyDisksShareAVeryLowLimit) {
+TEST(OverloadTest, ManyDisksShareAVeryLowLimit) {
   for (uint64_t seed = 2; seed <= 3; ++seed) ExpectNoEjectionOrQuietWaitAtAVeryLowLimit(seed);
 }
 
-TEST(OverloadTest, DISABLED_ManyBusyVolumesShareAServersCpu) {
+TEST(OverloadTest, ManyBusyVolumesShareAServersCpu) {
   ExpectTargetsMet(
       {.bottleneck = Bottleneck::kServerCpu, .capacity_percent = 50, .depth = 16, .busy_volume_count = 30});
 }

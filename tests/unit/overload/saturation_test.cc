@@ -42,19 +42,19 @@ TEST(SaturationTest, SharedDeviceServesTheLoadWithoutAFreeze) { ExpectSaturation
 
 TEST(SaturationTest, EqualCpuQuotasServeTheLoad) { ExpectSaturationCasePasses("starved-control"); }
 
-// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
-TEST(SaturationTest, DISABLED_ThawOnASharedDevice) { ExpectSaturationCasePasses("thaw", /*seed_count=*/3); }
+TEST(SaturationTest, ThawOnASharedDevice) { ExpectSaturationCasePasses("thaw", /*seed_count=*/3); }
 
-TEST(SaturationTest, DISABLED_ServerWithAFifthOfTheCpuTime) { ExpectSaturationCasePasses("starved-18"); }
+TEST(SaturationTest, ServerWithAFifthOfTheCpuTime) { ExpectSaturationCasePasses("starved-18"); }
 
-TEST(SaturationTest, DISABLED_ServerWithHalfTheCpuTime) { ExpectSaturationCasePasses("starved-52"); }
+TEST(SaturationTest, ServerWithHalfTheCpuTime) { ExpectSaturationCasePasses("starved-52"); }
 
-TEST(SaturationTest, DISABLED_SaturatedDiskSlowsDown) { ExpectSaturationCasePasses("slowdown-disk"); }
+TEST(SaturationTest, SaturatedDiskSlowsDown) { ExpectSaturationCasePasses("slowdown-disk"); }
 
-TEST(SaturationTest, DISABLED_SaturatedCpuSlowsDown) {
+TEST(SaturationTest, SaturatedCpuSlowsDown) {
   ExpectSaturationCasePasses("slowdown-cpu", /*seed_count=*/3);
 }
 
+// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
 TEST(SaturationTest, DISABLED_WorkUnderRisingLatency) { ExpectSaturationCasePasses("work-latency"); }
 
 TEST(SaturationTest, DISABLED_WorkUnderRisingLoadOnTwoDisks) { ExpectSaturationCasePasses("work-two-disks"); }
