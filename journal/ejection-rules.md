@@ -12,15 +12,15 @@ that the server did not recognise counted as time "outside any queue": 46 of [th
 
 | Simulator | Old | Old, with the simulator's fix | New host, old server | New host and server |
 | --- | --- | --- | --- | --- |
-| `slowdown-cpu`: longest wait, s | 1.8-3.3 | 1.8-2.0 | 1.4-1.6 | @SC |
-| `slowdown-disk` | 3.2 | 1.3-3.3 | 2.3 | @SD |
-| `starved-18` | 2.5-2.9 | 2.5-13.6 | 1.3-1.5 | @S18 |
-| `starved-52`: false ejections | 5 | 0 | 0 | @S52 |
-| `thaw`: longest wait, s | Fails | 1.0-9.6 | 8.6-13.0 | @TH |
-| `--saturation all`, five seeds | 17 of 60 | 26 of 60 | | @SAT |
-| The overload matrix | 323 of 324 | | | @MX |
+| `slowdown-cpu`: longest wait, s | 1.8-3.3 | 1.8-2.0 | 1.4-1.6 | 1.4-1.5 |
+| `slowdown-disk` | 3.2 | 1.3-3.3 | 2.3 | 1.3 |
+| `starved-18` | 2.5-2.9 | 2.5-13.6 | 1.3-1.5 | 1.3-1.5 |
+| `starved-52`: false ejections | 5 | 0 | 0 | 0 |
+| `thaw`: longest wait, s | Fails | 1.0-9.6 | 8.6-13.0 | 1.0-1.5, and **3.1** once |
+| `--saturation all`, five seeds | 17 of 60 | 26 of 60 | | 39 of 60 |
+| The overload matrix | 323 of 324 | | | 319 of 324, before the last tuning |
 
-**Nine of the saturation cases were the simulator's fault**, and no gain of this design; see below. The host alone does not cure the thaw. The new server and group commit do.
+**Nine of the saturation cases were the simulator's fault**, and no gain of this design; see below. The host alone does not cure the thaw. The new server mostly does. Of the 21 misses, 20 are the bounds on work per request.
 
 `bench/saturation.py --metadata-factor 0.25 --max-capacity-seconds 15 --steady-seconds 8 --heal-timeout-seconds 60`, two at a time on five cores of a busy machine. Each cell is one run, where the requirement asks for five.
 No run had a wrong read or a false ejection. The new host also admits by completions, and ran with the old scheduler.
@@ -33,7 +33,7 @@ No run had a wrong read or a false ejection. The new host also admits by complet
 | | New host | 17,690 | 0.85; 3.8 | 1.02; 20; 1.58 |
 | `link` | Old | 8,846 | 0.59; 9.1 | 0.81; **over 60**; 0.98 |
 | | New host | 8,868 | 0.57; 9.0 | 0.64; 30; 1.00 |
-@REAL
+
 The aim was half of the code, and that was **missed**.
 
 | | Old | New |
@@ -77,7 +77,7 @@ The simulator's bound of 0.02 more polls per request is **still missed** above t
 
 ## The slowest requests
 
-**Reads in a freeze.** One late read set the median and the peak of a replica's latency, and both delayed hedges. After one read of 240 ms, a read in a freeze took 413 ms. The peak now counts only for a replica
+**Reads in a freeze.** One late read set the median and the peak of a replica's latency, and both delayed hedges. After one read of 240 ms, the median alone made a read in a freeze take 413 ms. The peak now counts only for a replica
 that is reported as slow or has a queue, and a fast read overrides the median: under 50 ms. On tmpfs, 100 volumes waited 39 ms even before that. A survivor's own slow read cannot be avoided.
 
 **Writes in a freeze** cannot reach 0.4 s. With the reference tails on both servers and pauses of 300 ms, `sidewinder-measure-detector` counts these false ejections in 200,000 writes:
@@ -87,7 +87,10 @@ that is reported as slow or has a queue, and a fast read overrides the median: u
 | Old | | 33 | 7 | | |
 | New host, old server | | 41 | 9 | | |
 | New server, probes up to 125 ms apart | 264 | 68 | 24 | 1 | 0 |
-@SWEEP
+
+That server's probes are further apart than the old ones, and a gap adds to the pause. Without the spacing, 375 ms had 7 ejections, and with at most 50 or 75 ms about 45. But 50 ms failed one of four thaws,
+and 75 ms one burst test, so **the spacing stays and the margin of the default is smaller than it was**.
+
 A wait of 0.4 s needs a timeout of about 375 ms. A pause that follows a slow operation looks the same for that long.
 
 **An attach on a congested network** is not fixed. At 300 ms each way, the handshake, the open and the record are seven trips, or 2.1 s. Waiting for that replica therefore misses the 2 s too.

@@ -107,7 +107,6 @@ def test_server_without_cpu_time_is_ejected_in_time(start_cluster, start_load, e
                   f"false_ejection_count={false_count} max_wait_ms={max_wait_ms:.0f}")
 
 
-@known_bug("a disk reports the rate of its last queue as its capacity for over 2 s after it has slowed down")
 def test_saturated_disk_that_falls_to_three_percent_is_ejected_in_time(start_cluster, start_load):
     cluster = start_cluster(servers=2, disks_per_server=1, hosts=2)
     load = start_load(cluster.create_attached_volumes(4), rate=0, prefill=True, closed_loop=True,

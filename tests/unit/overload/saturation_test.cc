@@ -50,9 +50,7 @@ TEST(SaturationTest, ServerWithHalfTheCpuTime) { ExpectSaturationCasePasses("sta
 
 TEST(SaturationTest, SaturatedDiskSlowsDown) { ExpectSaturationCasePasses("slowdown-disk"); }
 
-TEST(SaturationTest, SaturatedCpuSlowsDown) {
-  ExpectSaturationCasePasses("slowdown-cpu", /*seed_count=*/3);
-}
+TEST(SaturationTest, SaturatedCpuSlowsDown) { ExpectSaturationCasePasses("slowdown-cpu", /*seed_count=*/3); }
 
 // Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
 TEST(SaturationTest, DISABLED_WorkUnderRisingLatency) { ExpectSaturationCasePasses("work-latency"); }
