@@ -58,6 +58,7 @@ WorldConfig DrawWorldConfig(uint64_t seed, bool uses_snapshots) {
   if (uses_snapshots && config.medium.size > kSmallDiskSize && random.DrawBool(0.2))
     config.medium.size = 2560 * kGiB;
   if (uses_snapshots) config.cloned_replica_count = random.DrawElement({0, 0, 0, 1, 3});
+  config.controller_manages_snapshots = uses_snapshots && random.DrawBool();
   spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms is_etcd_witness={}", seed,
                config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
                config.mirror.ejection_witness == EjectionWitness::kEtcd);

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "tests/simulation/world/final_checks.h"
+#include "tests/simulation/world/managed_snapshot_tracker.h"
 
 namespace sidewinder {
 namespace {
@@ -16,7 +17,9 @@ SnapshotWorkload::SnapshotWorkload(World& world, VolumeId volume_id)
     : world_(world),
       volume_id_(volume_id),
       random_(world.scheduler().random()),
-      tracker_(world, volume_id),
+      tracker_(world.config().controller_manages_snapshots
+                   ? std::make_unique<ManagedSnapshotTracker>(world, volume_id)
+                   : std::make_unique<SnapshotTracker>(world, volume_id)),
       max_interval_(random_.DrawElement<Duration>({300ms, 1s, 3s})),
       max_snapshot_count_(random_.DrawElement({1, 3, 8})),
       loop_(world.scheduler()) {
@@ -44,15 +47,15 @@ bool SnapshotWorkload::HasRoom() {
 }
 
 void SnapshotWorkload::RunStep() {
-  tracker_.RepeatDeletions();
+  tracker_->RepeatDeletions();
   if (is_stopped_) return;
-  const std::vector<SnapshotId> snapshot_ids = tracker_.ListSnapshots();
+  const std::vector<SnapshotId> snapshot_ids = tracker_->ListSnapshots();
   if (snapshot_ids.size() < max_snapshot_count_ && (snapshot_ids.empty() || random_.DrawBool(0.7))) {
-    if (HasRoom()) tracker_.StartSnapshot();
+    if (HasRoom()) tracker_->StartSnapshot();
   } else if (random_.DrawBool()) {
     const SnapshotId snapshot_id = snapshot_ids[random_.DrawIndex(snapshot_ids.size())];
-    tracker_.CheckCopies(snapshot_id);
-    tracker_.DeleteSnapshot(snapshot_id);
+    tracker_->CheckCopies(snapshot_id);
+    tracker_->DeleteSnapshot(snapshot_id);
   }
 }
 
@@ -85,10 +88,10 @@ bool SnapshotWorkload::WaitUntilBackfilled() {
   constexpr Duration kProgressTimeout = 120s;
   std::string last_copies;
   MonotonicTime progress_time = loop_.GetTime();
-  const auto is_complete = [&] { return world_.IsSettled(volume_id_) && tracker_.AreCopiesComplete(); };
+  const auto is_complete = [&] { return world_.IsSettled(volume_id_) && tracker_->AreCopiesComplete(); };
   const auto has_ended = [&] {
     world_.RunFor(200ms);
-    if (std::string copies = tracker_.DescribeCopies(); std::exchange(last_copies, copies) != copies)
+    if (std::string copies = tracker_->DescribeCopies(); std::exchange(last_copies, copies) != copies)
       progress_time = loop_.GetTime();
     return is_complete() || loop_.GetTime() - progress_time > kProgressTimeout;
   };
@@ -96,27 +99,27 @@ bool SnapshotWorkload::WaitUntilBackfilled() {
 }
 
 void SnapshotWorkload::CheckSnapshots() {
-  if (!world_.IsSettled(volume_id_)) return tracker_.CheckCopies();
+  if (!world_.IsSettled(volume_id_)) return tracker_->CheckCopies();
   if (!WaitUntilBackfilled()) {
-    spdlog::info("copies:\n{}", tracker_.DescribeCopies());
+    spdlog::info("copies:\n{}", tracker_->DescribeCopies());
     SimulatedAttachment* owner = world_.FindOwner(volume_id_);
     return world_.ReportViolation(
         fmt::format("snapshots not healed: vol{}: {}", volume_id_,
                     owner ? owner->product().GetStatus().snapshot_error() : "no owner"));
   }
-  tracker_.CheckDurability();
-  tracker_.CheckCopies();
-  const std::vector<SnapshotId> snapshot_ids = tracker_.ListSnapshots();
+  tracker_->CheckDurability();
+  tracker_->CheckCopies();
+  const std::vector<SnapshotId> snapshot_ids = tracker_->ListSnapshots();
   if (snapshot_ids.empty() || world_.corruption().HasCorruptDisk() || random_.DrawBool()) return;
   const SnapshotId snapshot_id = snapshot_ids[random_.DrawIndex(snapshot_ids.size())];
-  if (tracker_.ListHolders(snapshot_id).empty() ||
+  if (tracker_->ListHolders(snapshot_id).empty() ||
       !world_.WaitUntil([&] { return world_.guest(volume_id_).GetOutstandingCount() == 0; }))
     return;
   CountRareBranch("world.revert_started");
   remaining_fault_count_ = random_.DrawElement({0, 1, 3});
-  tracker_.RevertVolume(snapshot_id, [this] { InjectRevertFault(); });
+  tracker_->RevertVolume(snapshot_id, [this] { InjectRevertFault(); });
   world_.WaitUntil([this] { return active_fault_count_ == 0; });
-  tracker_.CheckCopies();
+  tracker_->CheckCopies();
 }
 
 void SnapshotWorkload::ScrubSnapshots() {
@@ -144,12 +147,12 @@ bool SnapshotWorkload::HasLayers() {
 
 void SnapshotWorkload::ScrubAndDeleteSnapshots() {
   if (world_.IsSettled(volume_id_)) ScrubSnapshots();
-  for (const SnapshotId snapshot_id : tracker_.ListSnapshots()) tracker_.DeleteSnapshot(snapshot_id);
+  for (const SnapshotId snapshot_id : tracker_->ListSnapshots()) tracker_->DeleteSnapshot(snapshot_id);
   // A merge waits for unreadable sectors.
   const auto is_merged = [&] {
     world_.RunFor(200ms);
     return !world_.IsSettled(volume_id_) ||
-           (world_.corruption().HasCorruptDisk() ? tracker_.AreCopiesComplete() : !HasLayers());
+           (world_.corruption().HasCorruptDisk() ? tracker_->AreCopiesComplete() : !HasLayers());
   };
   if (!world_.WaitUntil(is_merged, kSnapshotWorkTimeout))
     world_.ReportViolation(fmt::format("not deleted: layers of vol{} remain", volume_id_));

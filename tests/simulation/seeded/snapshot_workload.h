@@ -30,7 +30,7 @@ class SnapshotWorkload {
   World& world_;
   const VolumeId volume_id_;
   SeededRandom& random_;
-  SnapshotTracker tracker_;
+  const std::unique_ptr<SnapshotTracker> tracker_;
   const Duration max_interval_;
   const size_t max_snapshot_count_;
   bool is_stopped_ = false;

@@ -16,25 +16,30 @@ const SnapshotTracker::Request& SnapshotTracker::StartSnapshot() {
   auto finish = scope_.Bind([this, &request](absl::StatusOr<pb::CreateSnapshotReply> reply) {
     if (!request.reply) FinishRequest(request, std::move(reply));
   });
-  absl::Cleanup fail_call = [finish]() mutable { finish(absl::AbortedError("the volume has no owner")); };
-  SimulatedAttachment* owner = world_.FindOwner(volume_id_);
-  if (owner == nullptr || owner->host().loop().IsPaused()) return request;
-  pb::CreateSnapshotRequest message;
-  message.mutable_description()->set_request_id(request.request_id);
-  spdlog::info("{} starts snapshot request_id={}", owner->GetLabel(), request.request_id);
-  owner->product().CreateSnapshot(
-      message, [finish, fail_call = std::move(fail_call)](
-                   absl::StatusOr<pb::CreateSnapshotReply> reply) mutable { finish(std::move(reply)); });
+  absl::Cleanup fail_call = [finish]() mutable { finish(absl::AbortedError("the call has no result")); };
+  SendRequest(request.request_id,
+              [finish, fail_call = std::move(fail_call)](
+                  absl::StatusOr<pb::CreateSnapshotReply> reply) mutable { finish(std::move(reply)); });
   return request;
+}
+
+void SnapshotTracker::SendRequest(uint64_t request_id, ResultCallback<pb::CreateSnapshotReply> callback) {
+  SimulatedAttachment* owner = world_.FindOwner(volume_id_);
+  if (owner == nullptr || owner->host().loop().IsPaused()) return;
+  pb::CreateSnapshotRequest message;
+  message.mutable_description()->set_request_id(request_id);
+  spdlog::info("{} starts snapshot request_id={}", owner->GetLabel(), request_id);
+  owner->product().CreateSnapshot(message, std::move(callback));
 }
 
 void SnapshotTracker::FinishRequest(Request& request, absl::StatusOr<pb::CreateSnapshotReply> reply) {
   spdlog::info("vol{} snapshot request_id={}: {}", volume_id_, request.request_id,
                reply.ok() ? reply->ShortDebugString() : reply.status().ToString());
   LinearizabilityChecker& checker = world_.guest(volume_id_).checker();
-  if (const pb::VolumeRecord& volume = world_.GetVolumeRecord(volume_id_);
-      reply.ok() && world_.controller().IsVerified(volume) &&
-      reply->description().generation() == volume.generation())
+  const pb::VolumeRecord& volume = world_.GetVolumeRecord(volume_id_);
+  if (reply.ok() &&
+      (world_.config().controller_manages_snapshots ||
+       (world_.controller().IsVerified(volume) && reply->description().generation() == volume.generation())))
     request.history = checker;
   checker.CancelRead(request.read_id);
   request.reply = std::move(reply);
@@ -193,6 +198,13 @@ void SnapshotTracker::RevertVolume(SnapshotId snapshot_id, absl::FunctionRef<voi
     return false;
   };
   world_.WaitUntil(is_detached);
+  if (const absl::Status status = RunRevert(snapshot_id, inject_fault); !status.ok())
+    return world_.ReportViolation(fmt::format("not reverted: vol{}: {}", volume_id_, status.ToString()));
+  world_.guest(volume_id_).checker().ReplaceContents(GetContents(snapshot_id));
+  world_.admin().AttachVolume(volume_id_, world_.hosts().front().name(), AttachKind::kGuest);
+}
+
+absl::Status SnapshotTracker::RunRevert(SnapshotId snapshot_id, absl::FunctionRef<void()> inject_fault) {
   SetRevertTarget(snapshot_id);
   const auto result = std::make_shared<absl::Status>(absl::UnknownError("no call has ended"));
   const auto is_reverted = [&] {
@@ -205,11 +217,8 @@ void SnapshotTracker::RevertVolume(SnapshotId snapshot_id, absl::FunctionRef<voi
     owner->product().RevertToSnapshot(request, [result](const auto& reply) { *result = reply.status(); });
     return false;
   };
-  if (!world_.WaitUntil(is_reverted, 120s))
-    return world_.ReportViolation(fmt::format("not reverted: vol{}: {}", volume_id_, result->ToString()));
-  world_.guest(volume_id_).checker().ReplaceContents(GetContents(snapshot_id));
-  SetRevertTarget(0);
-  world_.admin().AttachVolume(volume_id_, world_.hosts().front().name(), AttachKind::kGuest);
+  if (world_.WaitUntil(is_reverted, kRevertTimeout)) SetRevertTarget(0);
+  return *result;
 }
 
 }  // namespace sidewinder

@@ -22,13 +22,14 @@ class SnapshotTracker {
   };
 
   SnapshotTracker(World& world, VolumeId volume_id) : world_(world), volume_id_(volume_id) {}
+  virtual ~SnapshotTracker() = default;
 
   // The call fails at once if the volume has no running owner.
   const Request& StartSnapshot();
   // Adds a tombstone. RepeatDeletions deletes the copies.
   void DeleteSnapshot(SnapshotId snapshot_id);
   // Stores the tombstones in etcd, and deletes their copies and those of failed requests.
-  void RepeatDeletions();
+  virtual void RepeatDeletions();
   // Those that have succeeded and are not deleted, oldest first.
   std::vector<SnapshotId> ListSnapshots() const;
 
@@ -41,7 +42,7 @@ class SnapshotTracker {
   // Reports a violation if a copy of `snapshot_id` is wrong, or with 0, of any snapshot.
   void CheckCopies(SnapshotId snapshot_id = 0);
   // Reports a violation if a replica has lost a copy that it confirmed.
-  void CheckDurability();
+  virtual void CheckDurability();
   // Requires a CheckCopies that has found a copy.
   const LinearizabilityChecker::Contents& GetContents(SnapshotId snapshot_id) const {
     return contents_.at(snapshot_id);
@@ -51,16 +52,24 @@ class SnapshotTracker {
   // meanwhile. Requires a guest without requests.
   void RevertVolume(SnapshotId snapshot_id, absl::FunctionRef<void()> inject_fault);
 
+ protected:
+  static constexpr Duration kRevertTimeout = 120s;
+
+  World& world_;
+  const VolumeId volume_id_;
+  std::list<Request> requests_;
+
  private:
+  // Destroying `callback` fails the request.
+  virtual void SendRequest(uint64_t request_id, ResultCallback<pb::CreateSnapshotReply> callback);
+  // Requires a volume without a guest.
+  virtual absl::Status RunRevert(SnapshotId snapshot_id, absl::FunctionRef<void()> inject_fault);
   void FinishRequest(Request& request, absl::StatusOr<pb::CreateSnapshotReply> reply);
   // Returns nothing if the server is down or lacks the replica.
   std::optional<pb::StoredReplica> FindStoredReplica(const pb::ReplicaLocation& replica);
   absl::Status CheckCopy(const StoredSnapshot& copy);
   void SetRevertTarget(SnapshotId snapshot_id);
 
-  World& world_;
-  const VolumeId volume_id_;
-  std::list<Request> requests_;
   std::set<SnapshotId> deleted_ids_;
   std::map<SnapshotId, LinearizabilityChecker::Contents> contents_;  // Of the least damaged copy so far.
   CallbackScope scope_;

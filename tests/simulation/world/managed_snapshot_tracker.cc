@@ -1,0 +1,88 @@
+#include "tests/simulation/world/managed_snapshot_tracker.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "controller/operations/snapshot_operations.h"
+
+namespace sidewinder {
+namespace {
+
+std::string MakeTrackedName(uint64_t request_id) { return fmt::format("snapshot{}", request_id); }
+
+}  // namespace
+
+pb::admin::SnapshotRequest ManagedSnapshotTracker::MakeRequest(const std::string& snapshot_name) {
+  pb::admin::SnapshotRequest request;
+  request.set_name(world_.GetVolumeRecord(volume_id_).layout().name());
+  request.set_snapshot(snapshot_name);
+  request.set_request_id(world_.scheduler().random().DrawBits());
+  return request;
+}
+
+void ManagedSnapshotTracker::SendRequest(uint64_t request_id,
+                                         ResultCallback<pb::CreateSnapshotReply> callback) {
+  const auto reply = std::make_shared<pb::CreateSnapshotReply>();
+  world_.controller().StartOperation(
+      "create " + MakeTrackedName(request_id),
+      [reply,
+       request = MakeRequest(MakeTrackedName(request_id))](const ControllerContext& context) -> absl::Status {
+        SW_ASSIGN_OR_RETURN(const pb::admin::Snapshot snapshot, CreateSnapshot(context, request));
+        reply->mutable_description()->set_snapshot_id(snapshot.snapshot_id());
+        return absl::OkStatus();
+      },
+      [reply, callback = std::make_shared<decltype(callback)>(std::move(callback))] { (*callback)(*reply); });
+}
+
+void ManagedSnapshotTracker::RepeatDeletions() {
+  const pb::VolumeRecord volume = world_.GetVolumeRecord(volume_id_);
+  has_lost_replica_ |= !volume.layout().lost_replica_ids().empty();
+  const std::vector<SnapshotId> kept_ids = ListSnapshots();
+  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
+    const bool is_being_created = std::ranges::any_of(requests_, [&](const Request& request) {
+      return !request.reply && MakeTrackedName(request.request_id) == snapshot.name();
+    });
+    if (last_deletion_.expired() && !is_being_created &&
+        std::ranges::count(kept_ids, snapshot.snapshot_id()) == 0)
+      last_deletion_ =
+          world_.controller().StartAdminCall(sidewinder::DeleteSnapshot, MakeRequest(snapshot.name()));
+  }
+}
+
+void ManagedSnapshotTracker::CheckDurability() {
+  if (has_lost_replica_ || world_.WasAnyReplicaDamaged()) return;
+  for (const SnapshotId snapshot_id : ListSnapshots()) {
+    const auto is_recorded = [&] {
+      return std::ranges::count(world_.GetVolumeRecord(volume_id_).catalog().snapshots(), snapshot_id,
+                                &pb::SnapshotRecord::snapshot_id) > 0;
+    };
+    if (ListHolders(snapshot_id).empty() || !world_.WaitUntil(is_recorded)) {
+      world_.ReportViolation(fmt::format("snapshot lost: vol{} has no copy or no record of snapshot_id={}",
+                                         volume_id_, snapshot_id));
+    }
+  }
+}
+
+absl::Status ManagedSnapshotTracker::RunRevert(SnapshotId snapshot_id,
+                                               absl::FunctionRef<void()> inject_fault) {
+  const auto get_catalog = [this] { return world_.GetVolumeRecord(volume_id_).catalog(); };
+  std::weak_ptr<const void> call;
+  const auto has_started = [&] {
+    const pb::SnapshotCatalog catalog = get_catalog();
+    const auto snapshot =
+        std::ranges::find(catalog.snapshots(), snapshot_id, &pb::SnapshotRecord::snapshot_id);
+    if (catalog.revert_snapshot_id() == 0 && call.expired() && snapshot != catalog.snapshots().end())
+      call = world_.controller().StartAdminCall(RevertSnapshot, MakeRequest(snapshot->name()));
+    return catalog.revert_snapshot_id() == snapshot_id;
+  };
+  if (!world_.WaitUntil(has_started)) return absl::DeadlineExceededError("the controller refuses the revert");
+  const auto has_ended = [&] {
+    inject_fault();
+    return get_catalog().revert_snapshot_id() == 0;
+  };
+  return world_.WaitUntil(has_ended, kRevertTimeout)
+             ? absl::OkStatus()
+             : absl::DeadlineExceededError(get_catalog().revert_error());
+}
+
+}  // namespace sidewinder
