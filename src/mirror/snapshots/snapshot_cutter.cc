@@ -122,15 +122,6 @@ void SnapshotCutter::SendSeal(Cut& cut, Replica& replica) {
                     }));
 }
 
-bool SnapshotCutter::HasUnansweredWrite(const Replica& replica, uint64_t last_sequence) const {
-  if (replica.difference.trailing_write_count() > 0) return true;
-  for (const auto& [sequence, write] : write_path_.pending_writes()) {
-    if (sequence > last_sequence) break;
-    if ((write->unanswered_mask & replica.mask()) != 0) return true;
-  }
-  return false;
-}
-
 void SnapshotCutter::AdvanceCopy(Cut& cut, Copy& copy) {
   if (copy.state != CopyState::kSealed && copy.state != CopyState::kRejected) return;
   const SnapshotId snapshot_id = cut.description.snapshot_id();
@@ -142,7 +133,9 @@ void SnapshotCutter::AdvanceCopy(Cut& cut, Copy& copy) {
     cut.error.Update(absl::UnavailableError("a write or a connection failed during the snapshot"));
     return inventory_.RequestRefresh();  // Backfiller deletes the copy.
   }
-  if (HasUnansweredWrite(*replica, cut.description.write_sequence()))
+  // Until then an earlier write may still fail here, or a crash may remove it from the volume.
+  if (write_path_.GetCompletedSequence() < cut.description.write_sequence() ||
+      replica->difference.trailing_write_count() > 0)
     return context_.clock.WakeAfter(kCutPollInterval);
   copy.state = CopyState::kConfirming;
   inventory_.SendRequest(*replica, MakeSnapshotRequest(pb::SetSnapshotRequest::CONFIRM, snapshot_id),

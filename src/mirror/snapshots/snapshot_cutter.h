@@ -48,7 +48,6 @@ class SnapshotCutter {
   ReplicaMask SelectRecipients() const;
   void SendSeal(Cut& cut, Replica& replica);
   void AdvanceCopy(Cut& cut, Copy& copy);
-  bool HasUnansweredWrite(const Replica& replica, uint64_t last_sequence) const;
 
   MirrorContext& context_;
   const WritePath& write_path_;

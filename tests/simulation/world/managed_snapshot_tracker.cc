@@ -42,10 +42,16 @@ void ManagedSnapshotTracker::RepeatDeletions() {
     const bool is_being_created = std::ranges::any_of(requests_, [&](const Request& request) {
       return !request.reply && MakeTrackedName(request.request_id) == snapshot.name();
     });
-    if (last_deletion_.expired() && !is_being_created &&
-        std::ranges::count(kept_ids, snapshot.snapshot_id()) == 0)
-      last_deletion_ =
-          world_.controller().StartAdminCall(sidewinder::DeleteSnapshot, MakeRequest(snapshot.name()));
+    if (!last_call_.expired() || is_being_created || std::ranges::count(kept_ids, snapshot.snapshot_id()) > 0)
+      continue;
+    pb::admin::SnapshotRequest request = MakeRequest(snapshot.name());
+    if (snapshot.snapshot_id() != 0) {
+      last_call_ = world_.controller().StartAdminCall(sidewinder::DeleteSnapshot, request);
+    } else {
+      // The command line repeats a call whose outcome is unknown.
+      request.set_request_id(snapshot.request_id());
+      last_call_ = world_.controller().StartAdminCall(CreateSnapshot, request);
+    }
   }
 }
 

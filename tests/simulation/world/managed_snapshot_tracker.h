@@ -21,7 +21,7 @@ class ManagedSnapshotTracker final : public SnapshotTracker {
   absl::Status RunRevert(SnapshotId snapshot_id, absl::FunctionRef<void()> inject_fault) override;
   pb::admin::SnapshotRequest MakeRequest(const std::string& snapshot_name);
 
-  std::weak_ptr<const void> last_deletion_;
+  std::weak_ptr<const void> last_call_;
   bool has_lost_replica_ = false;
 };
 

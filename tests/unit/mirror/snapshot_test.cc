@@ -1,6 +1,6 @@
 #include "controller/operations/volume_creation.h"
 #include "store/layout.h"
-#include "tests/simulation/world/snapshot_tracker.h"
+#include "tests/simulation/world/managed_snapshot_tracker.h"
 #include "tests/unit/mirror/scenario.h"
 
 namespace sidewinder {
@@ -355,6 +355,31 @@ TEST_F(ThreeReplicaSnapshotScenario, FrozenTargetOfIdleVolumeBlocksNoOtherBackfi
   ASSERT_EQ(tracker_.ListHolders(snapshot_id).size(), 1);
   (is_filling(server1_) ? server1_ : server2).SetFault(FreezeFault{OperationFilter::kWrites});
   EXPECT_TRUE(world_.WaitUntil([&] { return tracker_.ListHolders(snapshot_id).size() == 2; }, 120s));
+}
+
+class ManagedSnapshotScenario : public SnapshotScenario {
+ protected:
+  ManagedSnapshotScenario() : SnapshotScenario({.server_count = 3, .controller_manages_snapshots = true}) {}
+};
+
+TEST_F(ManagedSnapshotScenario, LastCopyLeavesReadOnlyDisk) {
+  ManagedSnapshotTracker tracker(world_, kVolumeId);
+  world_.RunFor(2s);
+  EjectServer1();
+  WriteMebibytes(0, 16);
+  const SnapshotTracker::Request& request = tracker.StartSnapshot();
+  ASSERT_EQ(FinishSnapshot(request).status(), absl::OkStatus());
+  FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, 16 * kMiB}));
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  server0_.SetFault(ReadOnlyFault{});
+  Write();
+  ASSERT_EQ(tracker.ListHolders(request.GetSnapshotId()).size(), 1);
+  const ReplicaId replica_id = GetLayout().replicas(0).replica_id();
+  EXPECT_TRUE(world_.WaitUntil(
+      [&] { return FindReplica(world_.GetVolumeRecord(kVolumeId), replica_id) == nullptr; }, 600s));
+  EXPECT_EQ(tracker.ListHolders(request.GetSnapshotId()).size(), 2);
+  tracker.CheckCopies();
 }
 
 class ManyVolumeSnapshotScenario : public SnapshotScenario {
