@@ -291,17 +291,22 @@ std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord
   // A mirror resyncs no retiring replica in either case; see ReplicaSet::GetSurplusMask.
   const bool is_surplus =
       !volume.layout().has_mismatch() && (kept_copy_count >= GetReplicaCount(volume.layout()) || needs_room);
+  const auto holds_last_copy = [&](const ReplicaAssessment& replica) {
+    return HoldsLastSnapshotCopy(volume, topology,
+                                 [&](const auto& other) { return &other == replica.location; });
+  };
   const auto should_stay = [&](const ReplicaAssessment& replica) {
     if (IsInSync(volume.membership(), replica.location->replica_id())) return true;
-    if (!is_rebuild && IsBackfillSource(volume, health, topology, replica)) return true;
+    const bool outranks_rebuild =
+        replica.location->retiring() && replica.IsReachable() && holds_last_copy(replica);
+    if ((!is_rebuild || outranks_rebuild) && IsBackfillSource(volume, health, topology, replica)) return true;
     if (replica.location->retiring() && (is_surplus || replica.report->is_resync_stuck())) return false;
     return FindRebuildReason(replica) == nullptr && (replica.IsReachable() || !is_rebuild);
   };
   const auto get_usefulness = [&](const ReplicaAssessment& replica) {
-    const auto is_candidate = [&](const pb::ReplicaLocation& other) { return &other == replica.location; };
-    return std::tuple(should_stay(replica), HoldsLastSnapshotCopy(volume, topology, is_candidate),
-                      FindRebuildReason(replica) == nullptr, replica.IsReachable(),
-                      replica.condition == ReplicaCondition::kUnreachable, !replica.location->retiring());
+    return std::tuple(should_stay(replica), holds_last_copy(replica), FindRebuildReason(replica) == nullptr,
+                      replica.IsReachable(), replica.condition == ReplicaCondition::kUnreachable,
+                      !replica.location->retiring());
   };
   const ReplicaAssessment least_useful = std::ranges::min(health.replicas, {}, get_usefulness);
   if (should_stay(least_useful)) return std::nullopt;

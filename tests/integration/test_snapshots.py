@@ -8,7 +8,7 @@ import urllib.request
 import pytest
 
 from case_helpers import get_released_executable
-from control_helpers import list_replica_servers, wait_for_control_plane, wait_until_settled
+from control_helpers import list_events, list_replica_servers, wait_for_control_plane, wait_until_settled
 from harness import BUILD_DIRECTORY, REPOSITORY_ROOT, CommandError, wait_until
 from harness.metrics import scrape_metrics
 from restore_helpers import (check_content, create_written_volume, restore_etcd, save_snapshot,
@@ -179,6 +179,7 @@ def test_refusals_name_their_cause_and_change_nothing(preview_cluster):
         with pytest.raises(CommandError, match=f"returned .*{cause}"):
             cluster.run(*arguments)
     assert list(cluster.list_volumes()) == ["vol0"]
+    assert [event["detail"] for event in list_events(cluster, "snapshot_created")] == ["first"]
     check_snapshots(cluster, contents)
 
     cluster.run("certificate", "issue", "cinder", "--role", "orchestrator", "--ca-directory",

@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
+#include "controller/operations/snapshot_operations.h"
 #include "policy/snapshot_health.h"
 #include "protocol/messages.h"
 
@@ -65,11 +66,12 @@ absl::Status ReconcileCatalog(const ControllerContext& context, pb::VolumeRecord
       if (IsReplicaGone(volume, replica, index.topology())) all_listings.try_emplace(replica.replica_id());
     }
   });
-  const auto apply_listings = [&](pb::VolumeRecord& current, Transaction&) {
+  const auto apply_listings = [&](pb::VolumeRecord& current, Transaction& transaction) {
     if (!HaveSameSnapshots(volume, current)) return absl::OkStatus();
     const uint64_t unix_milliseconds = GetUnixMilliseconds();
     if (has_owner_layout) DropSnapshotTombstones(current, all_listings, unix_milliseconds);
     ApplySnapshotListings(current, listings, unix_milliseconds);
+    AddSnapshotCreationEvents(context, volume.catalog(), transaction);
     RemoveSnapshotsIf(
         current, [&](const auto& snapshot) { return IsSnapshotExpired(snapshot, unix_milliseconds); },
         unix_milliseconds);

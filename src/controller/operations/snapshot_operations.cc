@@ -84,8 +84,10 @@ absl::Status AttemptCut(const ControllerContext& context, pb::SnapshotRecord sna
   description.set_create_unix_microseconds(snapshot.created_unix_milliseconds() * 1000);
   SW_ASSIGN_OR_RETURN(const pb::CreateSnapshotReply cut,
                       context.nodes.CreateSnapshot(volume.owner_host(), request, kSnapshotCallTimeout));
-  const auto record_cut = [&](pb::VolumeRecord& current, Transaction&) {
+  const auto record_cut = [&](pb::VolumeRecord& current, Transaction& transaction) {
+    const pb::SnapshotCatalog previous = current.catalog();
     RecordCut(current, snapshot.request_id(), cut, GetUnixMilliseconds());
+    AddSnapshotCreationEvents(context, previous, transaction);
     return absl::OkStatus();
   };
   SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), record_cut));
@@ -113,6 +115,22 @@ std::string MakePageToken(const admin::Snapshot& snapshot) {
 }
 
 }  // namespace
+
+void AddSnapshotCreationEvents(const ControllerContext& context, const pb::SnapshotCatalog& previous,
+                               Transaction& transaction) {
+  constexpr size_t kMaxEventCount = 64;  // etcd limits the operations of a transaction.
+  const pb::VolumeRecord& volume = transaction.value.volume();
+  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
+    if (!IsSnapshotVisible(snapshot) || transaction.events.size() >= kMaxEventCount ||
+        std::ranges::count(previous.snapshots(), snapshot.snapshot_id(), &pb::SnapshotRecord::snapshot_id) >
+            0)
+      continue;
+    transaction.events.push_back(MakeEvent({.kind = "snapshot_created",
+                                            .volume = volume.layout().name(),
+                                            .detail = snapshot.name(),
+                                            .actor = context.actor}));
+  }
+}
 
 absl::StatusOr<pb::VolumeRecord> CutSnapshot(const ControllerContext& context,
                                              const admin::SnapshotRequest& request) {
@@ -162,7 +180,6 @@ absl::StatusOr<admin::Snapshot> CreateSnapshot(const ControllerContext& context,
   admin::SnapshotRequest identified = request;
   if (request.request_id() == 0) identified.set_request_id(GenerateId(GetThreadRandom()));
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, CutSnapshot(context, identified));
-  context.store.RecordEvent(MakeSnapshotEvent(context, "snapshot_created", request));
   return DescribeNamedSnapshot(context, volume,
                                FindSnapshotByRequest(volume, identified.request_id())->name());
 }

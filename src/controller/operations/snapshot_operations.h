@@ -17,6 +17,10 @@ absl::StatusOr<pb::admin::Snapshot> GetSnapshot(const ControllerContext& context
 absl::StatusOr<pb::admin::ListSnapshotsReply> ListSnapshots(const ControllerContext& context,
                                                             const pb::admin::ListSnapshotsRequest& request);
 
+// Adds an event for each snapshot that the volume of `transaction` has, and `previous` lacks.
+void AddSnapshotCreationEvents(const ControllerContext& context, const pb::SnapshotCatalog& previous,
+                               Transaction& transaction);
+
 // Creates the snapshot of `request`, which is hidden if it has no name, and returns a record that has it.
 absl::StatusOr<pb::VolumeRecord> CutSnapshot(const ControllerContext& context,
                                              const pb::admin::SnapshotRequest& request);

@@ -191,6 +191,18 @@ TEST_F(SnapshotCatalogTest, UnreachableLastCopyStaysWithoutARepairAttachment) {
   EXPECT_THAT(PlanStepKinds(), testing::IsEmpty());
 }
 
+TEST_F(SnapshotCatalogTest, RebuildDoesNotTakeTheSlotOfAReachableLastCopy) {
+  AddSnapshot(1, {1});
+  FinishHeadMove();
+  volume_.add_missing_replica_ids(3);
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
+  *volume_.mutable_membership() = MakeMembership(0, 0, {2});
+  const std::vector<RepairStep> steps = RepairPlanner({}, 1).PlanRepairs(GetFleet(), {}, kTestTime);
+  ASSERT_EQ(steps.size(), 1);
+  EXPECT_EQ(steps[0].kind, RepairStep::Kind::kRemoveStale);
+  EXPECT_EQ(steps[0].replica.replica_id(), 3);
+}
+
 TEST_F(SnapshotCatalogTest, ReplicaOutsideTheLayoutKeepsItsLastCopy) {
   AddSnapshot(1, {1});
   FinishHeadMove();

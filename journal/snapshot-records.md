@@ -1,0 +1,86 @@
+# Snapshot records
+
+How the controller records snapshots, learns where their copies are, and keeps them through moves, rebuilds and a
+restore of etcd. The calls and commands exist only in the test program `sidewinder-snapshot-preview`, because no
+independent test has checked the contents of snapshots under faults yet. The policy below also runs in the shipped
+controller, where no volume has a snapshot.
+
+## Where the records live
+
+The target is 60,000 volumes with 10 snapshots each. Three operations must be atomic with the volume's record: a cut
+counts only if the owner's generation is still current, a deletion adds a tombstone to the layout, and a replica may
+leave the layout only if no snapshot needs it.
+
+| Option | Keys | Result |
+| --- | --- | --- |
+| One key per snapshot | 660,000 | Rejected on paper. The removal of a replica would have to compare a range of keys, and the deletion of a volume would exceed etcd's 128 operations per transaction. |
+| One extra key per volume | 120,000 | Rejected on paper. Status reports would not rewrite the snapshots, but each of the three operations would need a transaction on two keys, and the recovery a second kind of record. |
+| A bounded list in the volume's record | 60,000 | Chosen. Every operation is the existing compare-and-swap. |
+
+The cost is that each write of the record carries its snapshots. MEASUREMENTS
+
+The bound is 250, and counts tombstones too. A first design had one bound for each, so a deletion could be refused while
+a server was down. With one bound, only a creation is refused.
+
+## Where the copies are
+
+Heartbeats carry one digest per replica, the XOR of its snapshots' ids. The first idea was to compare it with the XOR
+of the ids that the record expects. That difference never ends while a copy is legitimately unrecorded, such as during a
+creation. So the record stores the digest of the last listing instead, and the leader lists a volume's replicas when a
+heartbeat differs from it. A pass then costs one comparison per replica, whatever the number of snapshots.
+
+The owner's reply names the holders at once, so that a clone can follow a snapshot without a wait. But only a server's
+listing lets a replica be deleted.
+
+A listing applies only if the record's snapshots did not change since before the listing. Otherwise it would remove the
+holders of a snapshot that was created in between.
+
+A complete copy that the record does not know is adopted, since absence from etcd deletes nothing. It is deleted only
+if the record shows why it exists: its request has another cut, has failed, or its snapshot was deleted. A creation is
+therefore stored before the owner is called. If its controller dies, the leader records the cut that it finds, or
+expires the request after 60 s.
+
+## Replaced replicas
+
+An owner reads snapshots only from the replicas of its layout, so a replaced replica stays there until the others have
+the volume's count of each of its snapshots. A rebuild that needs its slot may still remove it, since a second copy of
+the head comes first, unless it is reachable and has a last copy. Its data is then kept, and can be cloned.
+
+Such a replica first kept a repair attachment on a detached volume for as long as its server was down, because any
+retiring replica counted as work for a mirror. A unit test showed that.
+
+## Revert
+
+Two things differ from every other use of a repair attachment.
+
+- It writes. The controller assumed that a volume which only repair attachments have held is as clean as at its last
+  detach. A replica that missed the revert could then have counted as in sync. A revert now ends that assumption.
+- A restore of etcd must neither drop an unfinished revert nor repeat a finished one, which would destroy the guest's
+  later writes. The labels decide. The copy starts after every available in-sync replica's label names the target, and
+  guests are refused until no in-sync replica's label does.
+
+The recovery takes the layout from the hosts, but neither tombstones nor a revert from it. A host could otherwise
+have snapshots deleted.
+
+## Clones and space
+
+A disk's provisioned space is its heads at full size plus its snapshots as allocated. That is again the most that it
+can take until the next snapshot, so the test "this disk cannot fill" of automatic moves holds unchanged. A move costs
+the head, the snapshots and what a clone inherits, and frees only the first two. The growth forecast follows the head
+plus its ancestors: a snapshot empties the head, which would otherwise look like negative growth.
+
+A snapshot is refused if rewriting the volume's *data* would take a disk over 95%. Its size would be the safer measure,
+but then a thin volume that is larger than its disk could never have a snapshot.
+
+The design let a clone exceed `overcommit_ratio` and moved it at once. No rule of the automatic moves does that yet, so
+such a clone is refused.
+
+## What the tests found
+
+- **A clone read zeroes.** A clone of a degraded snapshot starts with one replica. If the second one entered the layout
+  before the first attach, its resync copied 0 bytes, and it then served reads: 5 of 12 runs on real processes. A host
+  takes an intent bitmap that was never cleared as everything that the replica holds, and inherited data has no intent.
+  A clone now starts with a base mark that names no peer, which forces a full comparison: 0 of 12. The first run of the
+  test had passed, since it attached the clone before the leader added the replica.
+- **One lost call failed a creation.** The call to the owner had the whole 20 s of the request, so a host's restart
+  failed it: 8 of 60 seeds. With 3 s per call, and the owner answering a repeated request with the same cut, 0 of 600.
