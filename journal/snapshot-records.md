@@ -17,7 +17,19 @@ leave the layout only if no snapshot needs it.
 | One extra key per volume | 120,000 | Rejected on paper. Status reports would not rewrite the snapshots, but each of the three operations would need a transaction on two keys, and the recovery a second kind of record. |
 | A bounded list in the volume's record | 60,000 | Chosen. Every operation is the existing compare-and-swap. |
 
-The cost is that each write of the record carries its snapshots. MEASUREMENTS
+The cost is that each write of the record carries its snapshots. These figures are from one real controller and one
+etcd member on 3 shared cores, with 60,000 synthetic records of detached volumes on 300 synthetic servers, and snapshot
+names of 45 characters. No heartbeats or attachments were simulated, so the effect on etcd during a mass freeze is unknown.
+
+| | No snapshots | 10 per volume |
+| --- | --- | --- |
+| A volume's record; a server's | 156 B; 570 B | 1,180 B; 7,780 B |
+| `status`, five runs | 0.16–0.25 s | 0.19–0.26 s |
+| A scrape of the metrics, three runs | 0.20–0.31 s | 0.34–0.46 s |
+| `snapshot list` of one volume; of all, in 60 pages | 0.06 s; 0.06 s | 0.08 s; 4.5 s |
+| The controller's memory | 161 MiB | 335 MiB |
+
+One series per snapshot would be 600,000, so the metrics have totals and the 1,000 largest.
 
 The bound is 250, and counts tombstones too. A first design had one bound for each, so a deletion could be refused while
 a server was down. With one bound, only a creation is refused.
@@ -74,6 +86,9 @@ but then a thin volume that is larger than its disk could never have a snapshot.
 
 The design let a clone exceed `overcommit_ratio` and moved it at once. No rule of the automatic moves does that yet, so
 such a clone is refused.
+
+With disks on tmpfs and a 2 GiB image with 512 MiB of data, in three runs each: a snapshot took 0.05–0.08 s, attached
+or not; a clone of 100 GiB took 0.15–0.16 s with its attach and first read; 20 clones in turn, 3.0–3.2 s.
 
 ## What the tests found
 
