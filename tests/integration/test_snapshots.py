@@ -5,11 +5,13 @@ import os
 import re
 import urllib.request
 
+import nbd
 import pytest
 
 from case_helpers import get_released_executable
-from control_helpers import list_events, list_replica_servers, wait_for_control_plane, wait_until_settled
-from harness import BUILD_DIRECTORY, REPOSITORY_ROOT, CommandError, wait_until
+from control_helpers import (list_check_codes, list_events, list_replica_servers, wait_for_control_plane,
+                             wait_until_settled)
+from harness import BUILD_DIRECTORY, REPOSITORY_ROOT, CommandError, connect_nbd, wait_until
 from harness.metrics import scrape_metrics
 from restore_helpers import (check_content, create_written_volume, restore_etcd, save_snapshot,
                              wait_for_recovery, write_volume)
@@ -154,6 +156,38 @@ def test_snapshot_and_clone_with_a_frozen_server(preview_cluster):
     cluster.run("fault", "clear", "server1")
     wait_until_settled(cluster)
     check_snapshots(cluster, {"first": contents[None]})
+
+
+def test_full_disk_refuses_a_snapshot_and_a_deletion_frees_it(start_cluster):
+    cluster = start_cluster(executable=PREVIEW_EXECUTABLE, servers=2, disks_per_server=1, disk_size="256M",
+                            set=["controller.overcommit_ratio=4"])
+    old_data, data = os.urandom(16 << 20), os.urandom(16 << 20)
+    uri = create_written_volume(cluster, old_data)
+    cluster.run("snapshot", "create", "first", "vol0", "--wait")
+    write_volume(uri, data)
+    cluster.create_volume("filler", "256M")
+
+    def try_write(client, offset):
+        try:
+            client.pwrite(data[:1 << 20], offset)
+        except nbd.Error as error:
+            assert error.errno == "ENOSPC"
+            return False
+        return True
+
+    with connect_nbd(cluster.attach_volume("filler")) as client:
+        offsets = range(0, 256 << 20, 1 << 20)
+        refused_offset = next(offset for offset in offsets if not try_write(client, offset))
+        wait_for_control_plane(lambda: all(server["allocated_bytes"] > 0.95 * server["capacity_bytes"]
+                                           for server in cluster.list_servers().values())
+                               and "DISK_FULL" in list_check_codes(cluster), "the disks are reported as full")
+        for arguments in (("snapshot", "create", "second", "vol0"),
+                          ("volume", "create", "clone", "--from-snapshot", "vol0@first")):
+            with pytest.raises(CommandError, match="is over 85% full"):
+                cluster.run(*arguments)
+        cluster.run("snapshot", "delete", "vol0@first", "--yes")
+        wait_until(lambda: try_write(client, refused_offset), "the snapshot's space has returned")
+    check_content(cluster, data)
 
 
 def test_refusals_name_their_cause_and_change_nothing(preview_cluster):
