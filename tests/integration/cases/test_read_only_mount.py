@@ -88,9 +88,12 @@ def test_cached_journal_record_of_a_read_only_mount_is_no_mark(start_cluster, ex
         client.aio_pwrite(NEW_BLOCK, 0)
         time.sleep(0.2)
         cluster.run("cluster", host_fault, "host0")
+    # The write completes from here on, and no heartbeat may store its mark.
+    cluster.run("cluster", "kill", "etcd0")
     cluster.run("fault", "clear", "server0")
     wait_until(lambda: NEW_BLOCK[:2 * KIB] in disk_path.read_bytes(), "the journal has the write")
-    cluster.run("cluster", "kill", "server0")
+    cluster.run("cluster", "kill", "server0", "controller0")
+    cluster.run("cluster", "start", "etcd0", "controller0", check=False)
     # The write has not completed, so neither mark of the server has advanced.
     shutil.copytree(tmp_path / "run", run_directory, dirs_exist_ok=True)
     with open(disk_path, "r+b") as disk:
