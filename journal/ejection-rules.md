@@ -23,16 +23,18 @@ that the server did not recognise counted as time "outside any queue": 46 of [th
 **Nine of the saturation cases were the simulator's fault**, and no gain of this design; see below. The host alone does not cure the thaw. The new server mostly does. Of the 21 misses, 20 are the bounds on work per request.
 
 `bench/saturation.py --metadata-factor 0.25 --max-capacity-seconds 15 --steady-seconds 8 --heal-timeout-seconds 60`, two at a time on five cores of a busy machine. Each cell is one run, where the requirement asks for five.
-No run had a wrong read or a false ejection. The new host also admits by completions, and ran with the old scheduler.
+No run had a wrong read or a false ejection. "New host" also admits by completions, and has the old scheduler. The resync of over 60 s with the new one is not diagnosed.
 
 | Resource | Build | C | 0.85 C: longest wait, s; healed, s | 2 C: quiet wait, s; healed, s; goodput ÷ C |
 | --- | --- | --- | --- | --- |
 | `server-cpu` | Old | 12,270 | 0.63; 2.5 | 1.22; **over 60**; 1.16 |
 | | New host | 12,446 | 0.64; 3.5 | 0.71; 35; 1.13 |
+| | New host and server | 12,271 | 1.44; 4.8 | 0.67; **over 60**; 1.14 |
 | `host-cpu` | Old | 13,120 | 1.12; 3.7 | 1.29; 54; 1.56 |
 | | New host | 17,690 | 0.85; 3.8 | 1.02; 20; 1.58 |
 | `link` | Old | 8,846 | 0.59; 9.1 | 0.81; **over 60**; 0.98 |
 | | New host | 8,868 | 0.57; 9.0 | 0.64; 30; 1.00 |
+| | New host and server | 8,683 | 0.65; 9.0 | 0.74; 38; 1.01 |
 
 The aim was half of the code, and that was **missed**.
 
@@ -58,6 +60,7 @@ A starved server answered polls after 1.1-3.3 s, with rates of zero, so no rule 
 | Use the peer's history of 10 minutes? | Not built | It is stale when both replicas slow down together. |
 | One cost instead of operations and bytes? | Not built | Equal devices differ several times by their request sizes alone. |
 | Must the volume's own rate show the factor against a starved server? | Yes | `starved-18` waited 10-14 s: the ratio of one volume varied between 2 and 7. Without it, 1.3-1.5 s. The server's own statement excludes that the host is the limit. |
+| Compare two servers that both lag? | Yes | The simulator passed, but two equally starved real servers ejected each other: their bursts alternate. The peer's lag must be under 100 ms. |
 | Confirm a lack of capacity without interruption? | Yes | A lossy link waited 2.3 s, and one of 12 slow disks under a lag stayed. Gaps of 400 ms are now allowed. |
 | Always require a third of the suspect's latency from the survivor? | Not built | A healthy survivor may take 900 ms, so guests would wait 2.7 s. The ratio applies from 1 s. |
 | Compare devices of similar latency from 300 ms? | Yes | On a shared device, 220 ms on both sides ejected one. The bound is 100 ms. |

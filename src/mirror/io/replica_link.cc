@@ -14,6 +14,7 @@ constexpr Duration kFirstPollLead = 75ms;
 constexpr Duration kMaxPollInterval = 200ms;
 // Of polls during an open, and while a record is outstanding.
 constexpr Duration kRecordPollInterval = 100ms;
+constexpr Duration kMaxPeerLag = 60ms;
 // Polls that only check that the server is reachable.
 constexpr Duration kLivenessPollInterval = 1s;
 // A server that lost power after receiving a request resets the connection only when it gets more bytes.
@@ -487,8 +488,11 @@ void ReplicaLink::RecordReport(const pb::OverloadReport& report) {
   for (Replica* suspect : context_.replicas.Select()) {
     ReplicaLoad& load = suspect->health.load();
     for (const Replica* peer : context_.replicas.Select(~suspect->mask())) {
+      // Starved servers deliver in bursts, so the rates of two differ by chance.
+      const bool is_peer_starved =
+          load.HasPathBacklog(current_time) && peer->health.GetServerLag(current_time) > kMaxPeerLag;
       load.RecordComparison(peer->slot_index,
-                            suspect->link.HasLateWrite() && peer->IsInSync() &&
+                            suspect->link.HasLateWrite() && peer->IsInSync() && !is_peer_starved &&
                                 load.LacksCapacity(peer->health.load(), current_time),
                             current_time);
     }
