@@ -32,6 +32,7 @@ No run had a wrong read or a false ejection. "New host" also admits by completio
 | | New host and server | 12,271 | 1.44; 4.8 | 0.67; **over 60**; 1.14 |
 | `host-cpu` | Old | 13,120 | 1.12; 3.7 | 1.29; 54; 1.56 |
 | | New host | 17,690 | 0.85; 3.8 | 1.02; 20; 1.58 |
+| | New host and server | 14,703 | 0.87; 4.6 | 0.94; 22; 1.72 |
 | `link` | Old | 8,846 | 0.59; 9.1 | 0.81; **over 60**; 0.98 |
 | | New host | 8,868 | 0.57; 9.0 | 0.64; 30; 1.00 |
 | | New host and server | 8,683 | 0.65; 9.0 | 0.74; 38; 1.01 |
