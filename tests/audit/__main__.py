@@ -32,7 +32,8 @@ def run_local_command(options):
     """Record a run on a new local cluster, and check it."""
     record_local_run(options.executable, options.record_directory, options.scenarios, options.passes,
                      options.volumes, options.iops, options.seed, options.volume_size,
-                     options.server_bandwidth, options.upgrade_from, options.set)
+                     options.server_bandwidth, options.upgrade_from, options.set, options.replicas,
+                     options.racks)
     run_check_command(options)
 
 
@@ -86,6 +87,9 @@ def parse_options():
         command.add_argument("--scenarios", nargs="+", choices=names, default=names)
         command.add_argument("--passes", type=int, default=1, help="runs of each scenario")
     local.add_argument("--volumes", type=int, default=6)
+    local.add_argument("--replicas", type=int, nargs="+", choices=(2, 3), default=[2],
+                       help="the replica counts of the volumes, repeated cyclically")
+    local.add_argument("--racks", type=int, default=0, help="failure domains, of two servers each")
     local.add_argument("--upgrade-from", metavar="EXECUTABLE", help="first upgrade from this earlier release")
     local.add_argument("--volume-size", default=DEFAULT_VOLUME_SIZE)
     local.add_argument("--server-bandwidth", default=DEFAULT_SERVER_BANDWIDTH, help="lower: longer resyncs")

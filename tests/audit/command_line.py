@@ -50,9 +50,12 @@ class CommandLine:
             time.sleep(0.3)
 
     def wait_until_healthy(self, timeout=240):
-        """Waits until every host confirms that its volumes have exactly two replicas, both in sync."""
-        self._wait_for_volumes(lambda volume: volume["state"] == "healthy" and len(volume["replicas"]) == 2,
-                               "healthy", timeout)
+        """Waits until every host confirms that its volumes have `replica_count` replicas, all in sync."""
+        def is_healthy(volume):
+            # A controller before 3.0.0 reports no count.
+            return volume["state"] == "healthy" and len(volume["replicas"]) == (volume["replica_count"] or 2)
+
+        self._wait_for_volumes(is_healthy, "healthy", timeout)
 
     def wait_until_ejected(self, server, timeout=120):
         def is_ejected(volume):

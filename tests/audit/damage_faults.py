@@ -93,16 +93,16 @@ class DamageFaultDriver(LocalFaultDriver):
     def run_read_only_last_copy_scenario(self):
         """The last in-sync replicas' disks stay read-only until other replicas have taken over."""
         self._cli.wait_until_healthy()
-        stale, survivor = (replica["server"] for replica in self._get_volume(self._volumes[0])["replicas"])
+        *stale, survivor = (replica["server"] for replica in self._get_volume(self._volumes[0])["replicas"])
         with contextlib.ExitStack() as disk_fault:
-            with self._interrupt_nodes(stale, kinds=CRASHES):
+            with self._interrupt_nodes(*stale, kinds=CRASHES):
                 self._sleep_randomly(2, 3)
                 disk_fault.enter_context(self._inject_disk_fault("read_only", survivor))
                 self._sleep_randomly(1, 2)
                 self._restart_nodes(self._hosts[0], kinds=["kill"])
                 if self._random.random() < 0.5:
-                    disk_fault.enter_context(self._record_fault("empty_disk", stale))
-                    for path in self._data_directories[stale].iterdir():
+                    disk_fault.enter_context(self._record_fault("empty_disk", stale[0]))
+                    for path in self._data_directories[stale[0]].iterdir():
                         path.unlink()
             self._cli.wait_until_ejected(survivor)
             self._sleep_randomly()

@@ -119,7 +119,7 @@ class FaultDriver:
 
     def _move_volumes(self):
         for name in self._volumes[:3]:
-            source = self._get_volume(name)["replicas"][self._random.randrange(2)]["server"]
+            source = self._random.choice(self._get_volume(name)["replicas"])["server"]
             self._try_command("volume", "move", name, "--from", source)
 
     def _grow_volumes(self, names, added_bytes):
@@ -228,19 +228,24 @@ class LocalFaultDriver(FaultDriver):
         with self._interrupt_nodes(self._servers[0]):
             self._sleep_randomly()
 
-    def run_live_migration_scenario(self):
-        """Guests write on both hosts, so the ownership alternates, also during a server's outage."""
+    @contextlib.contextmanager
+    def _migrate_volumes(self):
+        """Guests write on both hosts throughout the block, so the ownership alternates."""
         owners = {name: self._get_volume(name)["host"] for name in self._volumes[:3]}
         with self._record_fault("two_writers", *owners):
             for name, owner in owners.items():
                 standby = next(host for host in self._hosts if host != owner)
                 self._cli.retry_command("volume", "attach", name, "--host", standby, "--standby")
             self._sleep_randomly(1, 3)
-            self.run_server_outage_scenario()
+            yield
             for name, owner in owners.items():
                 self._cli.retry_command("volume", "detach", name, "--host", owner)
             self._sleep_randomly(2, 3)
             self._restart_nodes(*self._hosts, kinds=["kill"])  # A superseded client becomes a new VM.
+
+    def run_live_migration_scenario(self):
+        with self._migrate_volumes():
+            self.run_server_outage_scenario()
 
     def run_degraded_reattach_scenario(self):
         with self._interrupt_nodes(self._servers[0]):

@@ -11,10 +11,11 @@ from .recovery_faults import RecoveryFaultDriver
 
 class FenceFaultDriver(RecoveryFaultDriver):
     def _choose_volume_nodes(self):
-        """Returns the first volume's owner, the other host and its two servers, once it is healthy."""
+        """Returns the first volume's owner, the other host and its servers, once it is healthy."""
         self._cli.wait_until_healthy()
         volume = self._get_volume(self._volumes[0])
-        servers = self._random.sample([replica["server"] for replica in volume["replicas"]], 2)
+        servers = [replica["server"] for replica in volume["replicas"]]
+        self._random.shuffle(servers)
         return volume["host"], next(host for host in self._hosts if host != volume["host"]), *servers
 
     def _require_takeover(self, host):
@@ -31,7 +32,7 @@ class FenceFaultDriver(RecoveryFaultDriver):
         """
         for volume in self._cli.list_volumes():
             if (volume["name"] != self._volumes[0] and volume["host"] == owner
-                    and {replica["server"] for replica in volume["replicas"]} == servers):
+                    and {replica["server"] for replica in volume["replicas"]} <= servers):
                 with self._record_fault("attach", volume["name"]):
                     self._cli.retry_command("volume", "attach", volume["name"], "--host", new_owner,
                                             "--takeover")
@@ -39,22 +40,22 @@ class FenceFaultDriver(RecoveryFaultDriver):
 
     def run_frozen_takeover_scenario(self):
         """The frozen server crashes before it stores the fence. The old host then reaches only that one."""
-        owner, new_owner, frozen, peer = self._choose_volume_nodes()
+        owner, new_owner, frozen, *peers = self._choose_volume_nodes()
         self._sleep_randomly(2, 3)  # After a restart, the peer is known to be current once it stores a write.
         with contextlib.ExitStack() as isolation:
             with self._interrupt_nodes(owner, kinds=["pause"]), self._inject_disk_fault("freeze", frozen):
                 self._require_takeover(new_owner)
                 self._sleep_randomly(1, 3)
-                isolation.enter_context(self._partition_nodes([owner], [peer, *self._control_nodes]))
+                isolation.enter_context(self._partition_nodes([owner], [*peers, *self._control_nodes]))
                 isolation.enter_context(self._partition_nodes([new_owner], [frozen]))
                 self._restart_nodes(frozen)
             self._sleep_randomly()
 
     def run_rolled_back_fence_scenario(self):
         """A paused owner resumes when its only in-sync server has the files from before the takeover."""
-        owner, new_owner, survivor, peer = self._choose_volume_nodes()
-        self._take_over_siblings(owner, new_owner, {survivor, peer})
-        with contextlib.ExitStack() as old_disks, self._interrupt_nodes(peer, kinds=["kill"]):
+        owner, new_owner, survivor, *peers = self._choose_volume_nodes()
+        self._take_over_siblings(owner, new_owner, {survivor, *peers})
+        with contextlib.ExitStack() as old_disks, self._interrupt_nodes(*peers, kinds=["kill"]):
             self._sleep_randomly()
             with contextlib.ExitStack() as isolation:
                 with self._interrupt_nodes(owner, kinds=["pause"]):
@@ -93,7 +94,7 @@ class FenceFaultDriver(RecoveryFaultDriver):
 
     def run_copied_state_files_scenario(self):
         """A host starts on state files from before an ejection, and reaches only the stale replica."""
-        owner, _, stale, survivor = self._choose_volume_nodes()
+        owner, _, stale, *survivors = self._choose_volume_nodes()
         with self._interrupt_nodes(owner, kinds=["pause"]):
             snapshot = self._copy_run_directory(owner)
         with contextlib.ExitStack() as survivor_outage:
@@ -101,7 +102,7 @@ class FenceFaultDriver(RecoveryFaultDriver):
                 with self._interrupt_nodes(stale, kinds=["kill"]):
                     self._sleep_randomly(2, 3)
                     host_outage.enter_context(self._interrupt_nodes(owner, kinds=["kill"]))
-                    survivor_outage.enter_context(self._interrupt_nodes(survivor, *self._control_nodes))
+                    survivor_outage.enter_context(self._interrupt_nodes(*survivors, *self._control_nodes))
                 self._restore_run_directory(owner, snapshot)
             self._sleep_randomly()
 
@@ -140,7 +141,7 @@ class FenceFaultDriver(RecoveryFaultDriver):
 
     def run_undeclared_etcd_restore_scenario(self):
         """Only the hosts' files show the restore: every daemon restarts, and the survivor returns last."""
-        _, _, stale, survivor = self._choose_volume_nodes()
+        _, _, stale, *survivors = self._choose_volume_nodes()
         with self._interrupt_nodes("etcd0", kinds=["stop"]):
             snapshot = self._copy_data_directory("etcd0")
         self._cli.wait_until_healthy()
@@ -148,8 +149,8 @@ class FenceFaultDriver(RecoveryFaultDriver):
         with contextlib.ExitStack() as survivor_outage:
             with self._interrupt_nodes(stale, kinds=["kill"]):
                 self._sleep_randomly()
-                survivor_outage.enter_context(self._interrupt_nodes(survivor, kinds=["kill"]))
-                others = sorted({*self._servers, *self._hosts, *self._control_nodes} - {stale, survivor})
+                survivor_outage.enter_context(self._interrupt_nodes(*survivors, kinds=["kill"]))
+                others = sorted({*self._servers, *self._hosts, *self._control_nodes} - {stale, *survivors})
                 with self._interrupt_nodes(*others, kinds=["kill"]):
                     self._swap_data_directory("etcd0", snapshot)
             self._sleep_randomly(8, 10)

@@ -62,7 +62,7 @@ class RecoveryFaultDriver(LocalFaultDriver):
     def run_old_last_copy_scenario(self):
         """After a restore of etcd, the survivor starts on old disks, and then on its current ones."""
         self._cli.wait_until_healthy()
-        survivor, peer = (replica["server"] for replica in self._get_volume(self._volumes[0])["replicas"][:2])
+        survivor, *peers = (replica["server"] for replica in self._get_volume(self._volumes[0])["replicas"])
         with self._interrupt_nodes(survivor, kinds=["pause"]):
             snapshot = self._copy_data_directory(survivor)
         with self._roll_back_etcd():
@@ -70,7 +70,7 @@ class RecoveryFaultDriver(LocalFaultDriver):
         self._sleep_randomly()
         self._cli.wait_until_healthy()
         with contextlib.ExitStack() as old_disks:
-            with self._interrupt_nodes(peer, kinds=["kill"]):
+            with self._interrupt_nodes(*peers, kinds=["kill"]):
                 self._sleep_randomly()
                 old_disks.enter_context(self._record_fault("old_disk", survivor))
                 with self._interrupt_nodes(survivor, *self._hosts, kinds=CRASHES):

@@ -1,6 +1,7 @@
 """Runs the clients, the observer and the fault driver together."""
 
 import contextlib
+import itertools
 import shutil
 import tempfile
 import time
@@ -12,18 +13,20 @@ from .damage_faults import DamageFaultDriver
 from .fence_faults import FenceFaultDriver
 from .observer import observe_cluster, record_final_state
 from .overload_faults import OverloadFaultDriver
+from .redundancy_faults import RedundancyFaultDriver
 from .repair_faults import RepairFaultDriver
 from .upgrade_faults import UpgradeFaultDriver
 
 DEFAULT_SERVER_BANDWIDTH = "100M"  # Low enough for resyncs to reach their limit.
 DEFAULT_VOLUME_SIZE = "16M"
 # The disks are small enough to fill.
-CLUSTER_OPTIONS = ["--servers", 3, "--hosts", 2, "--disk-size", "512M", "--enable-partitions",
-                   "--enable-power-loss", "--set", "controller.overcommit_ratio=10"]
+CLUSTER_OPTIONS = ["--hosts", 2, "--disk-size", "512M", "--enable-partitions", "--enable-power-loss",
+                   "--set", "controller.overcommit_ratio=10"]
+SERVERS_PER_RACK = 2
 
 
-class CompleteFaultDriver(DamageFaultDriver, FenceFaultDriver, OverloadFaultDriver, RepairFaultDriver,
-                          UpgradeFaultDriver):
+class CompleteFaultDriver(DamageFaultDriver, FenceFaultDriver, OverloadFaultDriver, RedundancyFaultDriver,
+                          RepairFaultDriver, UpgradeFaultDriver):
     """Has every scenario for a local cluster."""
 
 
@@ -53,15 +56,28 @@ def start_local_cluster(executable, initial_executable, record_directory, cluste
                 shutil.copy(log_file, record_directory / f"{log_file.parent.name}.log")
 
 
+def list_topology_options(rack_count, replica_count):
+    """Returns the options of `cluster up`. With `rack_count`=0, there is one spare server."""
+    if not rack_count:
+        return ["--servers", replica_count + 1]
+    server_count = rack_count * SERVERS_PER_RACK
+    return ["--servers", server_count, "--disks-per-server", 1,
+            *(f"--set=server{index}.failure_domain=rack{index % rack_count}"
+              for index in range(server_count)),
+            *(f"--set=host{index}.failure_domain=rack{index}" for index in range(2))]
+
+
 def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed,
                      volume_size=DEFAULT_VOLUME_SIZE, server_bandwidth=DEFAULT_SERVER_BANDWIDTH,
-                     old_executable=None, settings=()):
+                     old_executable=None, settings=(), replica_counts=(2,), rack_count=0):
     record_directory.mkdir(parents=True)
-    cluster_options = ["--server-bandwidth", server_bandwidth, *(f"--set={setting}" for setting in settings)]
+    cluster_options = [*list_topology_options(rack_count, max(replica_counts)),
+                       "--server-bandwidth", server_bandwidth, *(f"--set={setting}" for setting in settings)]
     with start_local_cluster(executable, old_executable or executable, record_directory,
                              cluster_options) as (command_line, directory):
-        for index in range(volume_count):
-            command_line.run_command("volume", "create", f"vol{index}", "--size", volume_size)
+        for index, replica_count in zip(range(volume_count), itertools.cycle(replica_counts)):
+            command_line.run_command("volume", "create", f"vol{index}", "--size", volume_size,
+                                     "--replicas", replica_count)
             command_line.run_command("volume", "attach", f"vol{index}", "--host", f"host{index % 2}")
         volumes = command_line.query_json("volume", "list")
         socket_directories = {host: directory / host / "run/sockets" for host in ("host0", "host1")}
