@@ -38,6 +38,10 @@ class AdminClient {
           return (Stub(channel).*method)(&context, request, &response);
         });
     if (status.ok()) return response;
+    if (absl::IsUnimplemented(status) && status.message().empty()) {  // gRPC's reply to an unknown method.
+      status = absl::UnimplementedError(
+          "the controller runs an earlier release that lacks this command; upgrade every controller first");
+    }
     if constexpr (requires {
                     request.request_id();
                     request.name();

@@ -54,15 +54,15 @@ void MovePlan::IndexVolume(const SharedVolume& volume) {
   const bool is_stalled = health.state == pb::admin::Volume::STALLED;
   const bool is_movable =
       !is_stalled && !health.has_damage && health.replicas.size() > 1 && !HasRetiringReplica(*volume);
-  const auto non_source_count =
-      std::ssize(health.replicas) - std::ranges::count_if(health.replicas, &ReplicaAssessment::IsSource);
+  const auto source_count = std::ranges::count_if(health.replicas, &ReplicaAssessment::IsSource);
   for (const ReplicaAssessment& replica : health.replicas) {
     Disk* disk = FindDisk(*replica.location);
     if (disk == nullptr) continue;
     const ReplicaId replica_id = replica.location->replica_id();
-    disk->is_repairing |= non_source_count > 0 && !is_stalled;
+    disk->is_repairing |= source_count < std::ssize(health.replicas) && !is_stalled;
     const bool is_flapping = ContainsId(disk->server->flapping_disk_ids(), disk->report->disk_id());
-    if (is_movable && (health.is_settled || (is_flapping && non_source_count == !replica.IsSource())))
+    const bool has_other_source = source_count > (replica.IsSource() ? 1 : 0);
+    if (is_movable && (health.is_settled || (is_flapping && has_other_source)))
       disk->replicas.push_back({volume, replica.location,
                                 conflict_finder_.SharesPeerDomain(*volume, *replica.location),
                                 conflict_finder_.SharesOwnerDomain(*volume, *replica.location)});

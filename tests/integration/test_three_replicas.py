@@ -73,6 +73,7 @@ def test_controllers_and_hosts_of_an_earlier_release_refuse_three_replicas(start
         wait_until(lambda: f"{node} runs a release before 3.0.0" in raise_count().stderr, f"{node} is named")
         assert len(cluster.get_volume("vol0")["replicas"]) == 2
 
+    assert "the controller runs an earlier release" in raise_count().stderr
     upgrade_node("controller0")
     wait_for_refusal("controller1")
     upgrade_node("controller1")

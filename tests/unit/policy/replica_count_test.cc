@@ -1,6 +1,7 @@
 #include "policy/replica_count.h"
 
 #include "controller/operations/replica_count_operations.h"
+#include "policy/automatic_moves.h"
 #include "policy/cluster_health.h"
 #include "policy/maintenance.h"
 #include "policy/redundancy.h"
@@ -259,6 +260,17 @@ TEST(ReplicaCountTest, TwoOfThreeCopiesAreDegradedAndStillScrubbed) {
   EXPECT_FALSE(IsReplicaSuperseded(volume, health, fleet.topology, 3));
   EXPECT_FALSE(DependsOnServers(volume, health, fleet.topology, {"server0", "server2"}));
   EXPECT_TRUE(DependsOnServers(volume, health, fleet.topology, {"server0", "server1"}));
+}
+
+TEST(ReplicaCountTest, OneOfTwoReplicasOnFlappingDisksMovesWhileBothAreUnavailable) {
+  FleetSnapshot fleet = MakeTestFleet(5, 1, {MakeThreeReplicaVolume(0, 0, 1, 2)});
+  for (const int server_index : {0, 1}) {
+    EditServer(fleet, server_index).add_flapping_disk_ids(MakeTestLocation(0, server_index).disk_id());
+    EditDisk(fleet, server_index).set_state(pb::DiskReport::STALLED);
+  }
+  AutomaticMovePlanner planner({.max_unavailable_server_fraction = 0.5}, /*seed=*/1);
+  EXPECT_THAT(planner.PlanMoves(fleet, {}, kTestTime),
+              testing::ElementsAre(testing::Field(&RepairStep::old_replica_id, testing::AnyOf(1, 2))));
 }
 
 TEST(ReplicaCountTest, HostOfAnEarlierReleaseRepairsOnlyVolumesWithTwoReplicas) {
