@@ -94,7 +94,7 @@ void Backfill::SendRequest(Replica& target, const pb::SetSnapshotRequest& reques
 
 void Backfill::WritePart(SnapshotPart part, StatusCallback callback) {
   if (part.is_unreadable && part.may_be_temporary && !accepts_read_errors_) {
-    return callback(absl::UnavailableError(
+    return callback(absl::DataLossError(
         fmt::format("no replica can read offset={} length={}", part.range.offset, part.range.length)));
   }
   Replica& target = *target_.FindReplica(context_.replicas);

@@ -10,7 +10,8 @@ namespace sidewinder {
 // its base, and confirms it. It holds a resync admission of the target's disk, so resyncs go first.
 class Backfill {
  public:
-  // With `accepts_read_errors`, sectors that every holder fails to read are stored as damaged.
+  // With `accepts_read_errors`, sectors that every holder fails to read are stored as damaged. Otherwise
+  // they end the attempt with DataLoss.
   Backfill(MirrorContext& context, SnapshotInventory& inventory, BackfillPlan plan, bool accepts_read_errors);
 
   // Returns the result once the attempt has ended. It must then be destroyed.

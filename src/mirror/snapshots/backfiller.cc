@@ -10,8 +10,9 @@ constexpr Duration kMaxBackfillRetryDelay = 5s;
 constexpr Duration kDeletionRetryDelay = 1s;
 // After this many bases that did not reach both replicas, a backfill starts from zeroes.
 constexpr int kMaxBaseCount = 3;
-// A read error counts as permanent after this many attempts, which take about a minute.
-constexpr int kMaxReadErrorCount = 20;
+// Read errors count as permanent this long after the first one, however many sectors and snapshots have
+// them.
+constexpr Duration kReadErrorTimeout = 60s;
 
 }  // namespace
 
@@ -52,6 +53,7 @@ bool Backfiller::StartStep() {
   std::vector<BackfillPlan> plans = planner.plans();
   if (plans.empty()) {
     failure_count_ = base_count_ = 0;
+    first_read_error_time_.reset();
     error_ = absl::OkStatus();
   }
   std::erase_if(plans, [this](const BackfillPlan& plan) {
@@ -67,7 +69,8 @@ bool Backfiller::StartStep() {
   } else {
     if (plan.base_snapshot_id == 0) CountRareBranch("snapshot.backfill_without_base");
     backfill_.emplace(context_, inventory_, plan,
-                      /*accepts_read_errors=*/failure_count_ >= kMaxReadErrorCount);
+                      /*accepts_read_errors=*/first_read_error_time_ &&
+                          context_.clock.GetTime() >= *first_read_error_time_ + kReadErrorTimeout);
     context_.clock.WakeNow();
   }
   return true;
@@ -91,6 +94,7 @@ void Backfiller::RecordResult(const absl::Status& status) {
   context_.clock.WakeNow();
   error_ = status;
   if (status.ok()) return;
+  if (absl::IsDataLoss(status) && !first_read_error_time_) first_read_error_time_ = context_.clock.GetTime();
   inventory_.RequestRefresh();
   retry_time_ =
       context_.clock.GetTime() +

@@ -34,8 +34,9 @@ class Backfiller {
   std::optional<State> planned_state_;  // Set while that state needs no step.
   std::optional<Backfill> backfill_;
   bool is_cutting_base_ = false;
-  int failure_count_ = 0;  // Since the last progress of a backfill.
-  int base_count_ = 0;     // The bases cut since then.
+  int failure_count_ = 0;                               // Since the last progress of a backfill.
+  int base_count_ = 0;                                  // The bases cut since then.
+  std::optional<MonotonicTime> first_read_error_time_;  // Since no copy was missing.
   MonotonicTime retry_time_;
   absl::Status error_;
   CallbackScope scope_;
