@@ -48,6 +48,7 @@ pb::SnapshotList SnapshotTable::ListCopies(ReplicaId replica_id,
     if (deleted_keys_.contains(key)) continue;
     pb::SnapshotCopy& copy = *list.add_copies() = EncodeSnapshotCopy(info);
     copy.set_has_damage(damage.contains(key));
+    if (failed_deletion_keys_.contains(key)) copy.set_state(pb::SnapshotCopy::SEALED);
   }
   return list;
 }
@@ -120,8 +121,11 @@ void SnapshotTable::DeleteCopy(SnapshotKey key, StatusCallback callback) {
   if (key.snapshot_id == 0) return callback(absl::InvalidArgumentError("snapshot_id must not be 0"));
   snapshots_.DeleteSnapshot(key, [this, entry = deleted_keys_.insert(key),
                                   callback = std::move(callback)](const absl::Status& status) mutable {
+    const bool is_deleted = status.ok() || absl::IsNotFound(status);
+    failed_deletion_keys_.erase(*entry);
+    if (!is_deleted) failed_deletion_keys_.insert(*entry);
     deleted_keys_.erase(entry);
-    callback(absl::IsNotFound(status) ? absl::OkStatus() : status);
+    callback(is_deleted ? absl::OkStatus() : status);
   });
 }
 
@@ -143,6 +147,9 @@ void SnapshotTable::ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequ
   if (key.snapshot_id == 0) return callback(absl::InvalidArgumentError("snapshot_id must not be 0"));
   switch (request.action()) {
     case pb::SetSnapshotRequest::CONFIRM:
+      if (deleted_keys_.contains(key) || failed_deletion_keys_.contains(key))
+        return callback(
+            absl::NotFoundError(fmt::format("snapshot_id={:016x} is being deleted", key.snapshot_id)));
       return snapshots_.ConfirmSnapshot(key, std::move(callback));
     case pb::SetSnapshotRequest::DELETE:
       if (const auto copy = FindCopy(key); !copy || !IsCompleteCopy(*copy))
@@ -154,6 +161,7 @@ void SnapshotTable::ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequ
         return callback(
             absl::ResourceExhaustedError(fmt::format("the replica already has {} snapshots", kMaxCopyCount)));
       }
+      if (!FindCopy(key)) failed_deletion_keys_.erase(key);
       return snapshots_.CreateFillingSnapshot(replica_id, MakeSnapshotLabel(request.description()),
                                               request.base_snapshot_id(), std::move(callback));
     case pb::SetSnapshotRequest::STORE_FILL_OFFSET:

@@ -16,7 +16,7 @@ class SnapshotTable {
  public:
   explicit SnapshotTable(Store& store) : store_(store), snapshots_(store.GetSnapshotStore()) {}
 
-  // Omits the copies that are being deleted.
+  // Omits the copies that are being deleted. One whose deletion has failed counts as sealed.
   pb::SnapshotList ListCopies(ReplicaId replica_id) const;
   // Returns nothing if the disk has no snapshot, deleted ones included.
   std::optional<pb::SnapshotSummary> SummarizeCopies() const;
@@ -43,7 +43,8 @@ class SnapshotTable {
 
   Store& store_;
   SnapshotStore& snapshots_;
-  std::multiset<SnapshotKey> deleted_keys_;  // With a deletion outstanding.
+  std::multiset<SnapshotKey> deleted_keys_;     // With a deletion outstanding.
+  std::set<SnapshotKey> failed_deletion_keys_;  // The store may still delete these at any time.
   mutable uint64_t damage_list_count_ = 0;
 };
 

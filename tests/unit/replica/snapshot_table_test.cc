@@ -99,6 +99,18 @@ TEST_F(SnapshotFrameTest, OnlyControllerChangesCompleteCopy) {
   EXPECT_EQ(ReadSnapshotByte(*client_, 7), -1);
 }
 
+TEST_F(SnapshotFrameTest, CopyWhoseDeletionMayStillTakeEffectIsNotComplete) {
+  CreateSnapshot(7);
+  server_.fault_disk().SetFault(FailFault{});
+  ASSERT_FALSE(server_.CallService(&DiskService::DeleteSnapshot, MakeSnapshotDeletion({1, 7})).ok());
+  EXPECT_THAT(server_.service().GetReport().snapshots().digests(), testing::ElementsAre(0));
+  server_.fault_disk().ClearFaults();
+  server_.scheduler.RunFor(5s);
+  ExpectSuccess(MakeSetSnapshotRequest(Action::START_FILL, 7));
+  ExpectSuccess(MakeSetSnapshotRequest(Action::CONFIRM, 7));
+  EXPECT_THAT(server_.service().GetReport().snapshots().digests(), testing::ElementsAre(7));
+}
+
 TEST_F(SnapshotFrameTest, CloneNeedsCompleteParentOfAtMostItsSize) {
   CreateSnapshot(7);
   ExpectSuccess(MakeSealRequest(8));
