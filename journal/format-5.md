@@ -85,6 +85,27 @@ also in the scattered area of a disk from format 1. So only the first page has t
 
 A checksum of format 2 or 3 is converted as it is, without a read of its data. A page that had reverted before the upgrade stays undetected; see [that bug](bug-unversioned-page-trusted.md).
 
+### An independent test
+
+An independent model tester upgraded disks that the releases had written, on real processes, and checked every sector against a record of the writes. The disks had 20 MiB to 4.5 TB, and lost power repeatedly during the conversion.
+A second experiment read copies of one damaged disk with the old and the new program. Format 5 lost more only in blocks with two damaged sectors.
+
+That comparison showed one oddity: a block's damage shrank from eight sectors to five after a crash. The cause was a bug, although it lost no data.
+
+1. The old log has only the sectors that a write changed. Replay loads the sector page, which completes such an override in memory.
+2. The first visit combined it into an entry, and stored that over the sector checksums.
+3. After a crash before the next checkpoint, the log still had the partial override, and only a read of the data could complete it. So every visit logged it again, at 40 bytes instead of 12.
+
+After scattered writes of 512 bytes, such overrides kept 44% of the log of a 256 MiB disk. The old log can be a quarter full, so by calculation they could exceed the 75% at which checkpoints stop. No run got that far.
+
+| Option | Verdict |
+| --- | --- |
+| Log only the known sectors of an override | Avoids the growth, but they still stay forever. |
+| Drop an override of the old log if its page has an entry | Correct by argument, but a mistake in it would drop checksums. |
+| **Keep such an override until its page is converted** | The conversion's result and the log's position are stored together. It costs 112 bytes of memory per block until then. |
+
+The smallest disks were suspected of failing a mount that has to log both a full list of split blocks and the first page. Those take at most 11.2 KB, and at least three log blocks are free. About 900 crashes on disks of 16 to 23 MiB found no failure.
+
 ## The reserved area stays optional
 
 The plan was to mount a disk read-only if it has no room for the area. [That was built](../experiments/mandatory_reserved_area/README.md), and saves 24 lines. But it stops the guests of such a disk during a rolling upgrade,

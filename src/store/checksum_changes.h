@@ -25,6 +25,9 @@ struct SectorOverride {
   // data.
   BlockChecksums base_checksums{};
   bool is_logged = false;  // Otherwise a mount derives it again, from the journal or from a sector page.
+  // A sector page has supplied checksums that the log lacks. An entry must not replace them in that page,
+  // since a mount could then never complete the logged part.
+  bool needs_sector_page = false;
 };
 
 // What the stored pages of the checksum table lack, in memory and in the log, and when the sweep is to write

@@ -166,11 +166,11 @@ void ChecksumConverter::FinishStep() {
   unreadable_quarters_.clear();
   const uint64_t first_block = pages_.converted_page_count() * kBlocksPerBlockPage;
   const uint64_t end_block = end_page_ * kBlocksPerBlockPage;
+  pages_.SetConvertedPageCount(end_page_);
   pages_.CombineOverrides(first_block, end_block);
   for (const auto& [block, sector_override] : changes_.SelectOverrides(first_block, end_block))
     changes_.LogOverride(block);
   sweep_.ForgetSectorPages(first_block, end_block);
-  pages_.SetConvertedPageCount(end_page_);
   CountRareBranch("store.checksum_pages_converted");
   if (end_page_ == context_.area.GetBlockPageCount())
     spdlog::info("converted a checksum table to format 5: page_count={}", end_page_);

@@ -186,7 +186,9 @@ void ChecksumPageCache::AdoptSectorChecksums(uint64_t block, std::span<const Sec
   if (codec.HasEntryTags(checksums) || changes_.FindEntry(block).IsKnown() ||
       (cached_entry.IsKnown() && cached_entry != stored_entry))
     return;
-  FillUnknownChecksums(changes_.GetOrCreateOverride(block).checksums, checksums);
+  SectorOverride& new_override = changes_.GetOrCreateOverride(block);
+  new_override.needs_sector_page |= new_override.is_logged && HasUnknownChecksum(new_override.checksums);
+  FillUnknownChecksums(new_override.checksums, checksums);
 }
 
 // `bytes` may predate a visit, which only logs some entries again.
@@ -235,7 +237,8 @@ void ChecksumPageCache::CombineOverrides(uint64_t first_block, uint64_t end_bloc
     const BlockEntry entry = context_.codec.marker_codec().NarrowChecksums(sector_override.checksums);
     if (!context_.IsBlockVerified(block)) {
       unused_blocks.push_back(block);
-    } else if (entry.IsKnown() && !context_.MayBlockBeMixed(block)) {
+    } else if (entry.IsKnown() && !context_.MayBlockBeMixed(block) &&
+               (!sector_override.needs_sector_page || block / kBlocksPerBlockPage < converted_page_count_)) {
       changes.push_back({block, entry});
     }
   }

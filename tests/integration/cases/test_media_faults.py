@@ -9,8 +9,8 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, check_promise, get_released_executable, upgrade_cluster,
-                          wait_for_promise, wait_for_request)
+from case_helpers import (KIB, MIB, check_promise, get_released_executable, known_bug, run_disabled_test,
+                          upgrade_cluster, wait_for_promise, wait_for_request)
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from harness.loop_file_system import can_mount_loop_devices
 
@@ -140,6 +140,11 @@ def test_unreadable_checksum_pages_do_not_stop_the_writes_of_a_disk_without_spar
     volume.inject_fault("bad-range", "--offset", EXTENT_AREA_OFFSET + MIB, "--length", spare_size,
                         "--ops", "writes")
     check_writes_under_unreadable_checksum_pages(volume)
+
+
+@known_bug("without a spare block, only the checksum log can keep the changes of an unreadable page")
+def test_gigabytes_of_writes_under_unreadable_checksum_pages():
+    run_disabled_test("store_test", "UnreadableChecksumTableTest.DISABLED_WritesContinueWithoutSpareBlocks")
 
 
 def test_last_copy_without_spare_blocks_serves_reads_after_a_remount(volume):

@@ -111,5 +111,25 @@ TEST_F(ChecksumSweepTest, MountContinuesTheSmallLogInTheLargeOne) {
   }
 }
 
+// An open bug; see docs/known-issues.md. More pages are unreadable than the spare blocks and the log can
+// take.
+TEST(UnreadableChecksumTableTest, DISABLED_WritesContinueWithoutSpareBlocks) {
+  constexpr ReplicaId kReplicaId = 7;
+  constexpr uint64_t kSize = 40 * kGiB;
+  StoreHarness harness({.size = 48 * kGiB});
+  ASSERT_TRUE(harness.Format().ok() && harness.Mount().ok() && harness.CreateReplica(kReplicaId).ok());
+  const Buffer data = Buffer::AllocateZeroed(kMiB);
+  for (uint64_t offset = 0; offset < kSize; offset += kMiB)
+    ASSERT_EQ(harness.Write(kReplicaId, offset, data), absl::OkStatus());
+  SweepChecksumLog(harness);
+  const ByteRange pages{harness.GetReservedArea().GetSlotOffset(0),
+                        kSize / kDataSizePerBlockPage * kBlockSize};
+  harness.disk->options().should_fail = [pages](const SimulatedDiskOperation& operation) {
+    return operation.kind == SimulatedDiskOperation::Kind::kRead && operation.range.Overlaps(pages);
+  };
+  for (uint64_t offset = 0; offset < kSize; offset += kDataSizePerBlockPage)
+    ASSERT_EQ(harness.Write(kReplicaId, offset, data), absl::OkStatus()) << "offset=" << offset;
+}
+
 }  // namespace
 }  // namespace sidewinder

@@ -48,6 +48,29 @@ class ConversionTest : public testing::Test, public StoreHarness {
     ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
   }
 
+  // Formats 2 to 4 log only the sectors that a write has changed. Requires an empty log and an unmounted
+  // disk.
+  void LogFirstSectors(ByteRange range) {
+    const Superblock superblock = ReadSuperblock(*this);
+    pb::Checkpoint checkpoint = ReadCheckpoint(*this);
+    const Buffer log_block = Buffer::AllocateZeroed(kBlockSize);
+    size_t position = kChecksumSize;
+    ForEachPart(range, kBlockSize, [&](ByteRange block) {
+      StoreValue<uint64_t>(log_block.span(), position, block.offset / kSectorSize << 16 | 1);
+      StoreValue(log_block.span(), position + sizeof(uint64_t),
+                 ComputeSectorChecksum(std::span(expected_bytes_).subspan(block.offset, kSectorSize)));
+      position += sizeof(uint64_t) + sizeof(SectorChecksum);
+    });
+    StoreChecksum(log_block.span(), ~superblock.checksum_seed);
+    for (const uint64_t copy : {0, 1})
+      medium.WriteBytes(area_.GetSmallLogBlockOffset(copy, 0), log_block.span());
+    checkpoint.clear_checksum_log_generation();
+    checkpoint.clear_checksum_log_first_index();
+    checkpoint.set_checksum_log_block_count(1);
+    medium.WriteBytes(GetCheckpointOffset(superblock.layout, checkpoint),
+                      EncodeCheckpoint(superblock, checkpoint).span());
+  }
+
   void FailReads(uint64_t slot) {
     disk->options().should_fail =
         [range = ByteRange{area_.GetSlotOffset(slot), kBlockSize}](const auto& operation) {
@@ -98,6 +121,31 @@ TEST_F(ConversionTest, KeepsWritesAndDamageFromEveryStage) {
   }
   ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
   ExpectContents();
+}
+
+// Only the sector page has the other checksums of such a block, until an entry replaces them.
+TEST_F(ConversionTest, CrashLeavesNoPartialOverrideInTheLog) {
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  FinishConversion();
+  FillRange({4 * kMiB, kSectorSize}, 99);  // Its replay loads the sector page before the first visit.
+  RevertToSectorPages(*this, kSize);
+  LogFirstSectors({4 * kMiB + 64 * kKiB, 256 * kKiB});
+  const SparseImage image = medium.TakeSnapshot();
+  for (int attempt = 0, has_writes = true; has_writes && !HasFailure(); ++attempt) {
+    SCOPED_TRACE(testing::Message() << "attempt=" << attempt);
+    RestoreSnapshot(image);
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    int write_count = 0;
+    disk->options().observe_operation = [&](const SimulatedDiskOperation& operation) {
+      write_count += operation.kind != Kind::kRead;
+    };
+    has_writes = scheduler.RunUntil([&] { return write_count > attempt; }, 60s);
+    Crash(/*loses_power=*/false);
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    FinishConversion();
+    SweepChecksumLog(*this);  // Checks that the log is then empty.
+    ExpectContents();
+  }
 }
 
 TEST_F(ConversionTest, EarlierDamageStaysDamage) {
@@ -171,6 +219,38 @@ TEST_F(ConversionTest, DelayedLoadSurvivesTheOverwriteOfItsSlot) {
   };
   EXPECT_TRUE(IsFilledWith(kReplicaId, {kSlot * kDataSizePerSectorPage, kBlockSize}, 1 + 2 * kSlot));
   EXPECT_TRUE(IsTableConverted(*this));
+}
+
+// The log of such a disk has about 10 blocks. A mount must find room for the overrides of a full list of
+// split blocks, and for the entries of the first page.
+TEST(SmallDiskConversionTest, MountSucceedsAfterACrashAmongPartialWrites) {
+  constexpr ReplicaId kReplicaId = 7;
+  constexpr uint64_t kSize = 4 * kMiB;
+  for (const uint64_t disk_size : {19 * kMiB, 22 * kMiB}) {
+    StoreHarness harness({.size = disk_size, .garbage_offset = kHeaderAreaSize});
+    ASSERT_TRUE(harness.Format().ok() && harness.Mount().ok() && harness.CreateReplica(kReplicaId).ok());
+    ForEachPart({0, kSize}, kMinExtentSize, [&](ByteRange part) {
+      ASSERT_EQ(harness.Write(kReplicaId, part.offset, CreateFilledBuffer(part.length, 1)), absl::OkStatus());
+    });
+    ASSERT_EQ(harness.LosePowerAndMount(), absl::OkStatus());
+    for (int max_write_count = 1; max_write_count < 1500; max_write_count += 65) {
+      SCOPED_TRACE(testing::Message() << "disk_size=" << disk_size << " max_write_count=" << max_write_count);
+      RevertToSectorPages(harness, kSize);
+      ASSERT_EQ(harness.Mount(), absl::OkStatus());
+      int write_count = 0;
+      harness.disk->options().observe_operation = [&](const SimulatedDiskOperation& operation) {
+        write_count += operation.kind != Kind::kRead;
+      };
+      for (int count = 0; count < 1000; ++count) {
+        const uint64_t offset = harness.scheduler.random().DrawIndex(kSize / kBlockSize) * kBlockSize;
+        harness.store->Write(kReplicaId, offset, CreateFilledBuffer(kSectorSize, 1), {}, [](absl::Status) {});
+      }
+      std::ignore = harness.scheduler.RunUntil([&] { return write_count > max_write_count; }, 60s);
+      ASSERT_EQ(harness.LosePowerAndMount(), absl::OkStatus());
+      ForEachPart({0, kSize}, kMiB,
+                  [&](ByteRange part) { ASSERT_TRUE(harness.IsFilledWith(kReplicaId, part, 1)); });
+    }
+  }
 }
 
 }  // namespace
