@@ -18,7 +18,7 @@ that the server did not recognise counted as time "outside any queue": 46 of [th
 | `starved-52`: false ejections | 5 | 0 | 0 | 0 |
 | `thaw`: longest wait, s | Fails | 1.0-9.6 | 8.6-13.0 | 1.0-1.5, and **3.1** once |
 | `--saturation all`, five seeds | 17 of 60 | 26 of 60 | | 39 of 60 |
-| The overload matrix | 323 of 324 | | | 319 of 324, before the last tuning |
+| The overload matrix | 323 of 324 | | | 323 of 324 |
 
 **Nine of the saturation cases were the simulator's fault**, and no gain of this design; see below. The host alone does not cure the thaw. The new server mostly does. Of the 21 misses, 20 are the bounds on work per request.
 
