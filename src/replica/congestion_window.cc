@@ -90,7 +90,7 @@ bool CongestionWindow::HasRoom(uint64_t reserved_cost) const {
   const double size = kOperationCost + GetCredit();
   if (GetTime() < drain_end_time_) return load < size * kDrainedWindowRatio;
   if (load < size || HasStandingQueue() || busy_time_ < saturation_time_ + kDrainInterval) return load < size;
-  if (load < size + initial_size_) return true;
+  if (load < kOperationCost + initial_size_) return true;
   const double doubling_count =
       ToSeconds(GetLoad() > 0 ? GetSilence() : 0s) / ToSeconds(kTargetQueueDelay) - 1;
   return doubling_count > 0 &&
@@ -145,10 +145,13 @@ void CongestionWindow::UpdateBaseLatency() {
   if (is_step) {
     resume_time_ = GetTime();
     latency_ = std::max(latency_, std::min(silence, last_latency_));
-    credit_ = std::max<double>(credit_, GetLoad());
     saturation_time_ = proof_time_ = drain_end_time_ = {};
   }
-  if (is_step || !(IsSaturated() || HasProvenQueue())) base_latency_ = std::max(base_latency_, silence);
+  if (is_step || !(IsSaturated() || HasProvenQueue())) {
+    base_latency_ = std::max(base_latency_, silence);
+    // The window that has opened during the silence must not close at the first completion.
+    if (is_step || silence > 4 * kTargetQueueDelay) credit_ = std::max<double>(credit_, GetLoad());
+  }
   base_latency_ = std::min({base_latency_, latency_, kMaxBaseLatency});
 }
 

@@ -15,6 +15,8 @@ constexpr Duration kMaxBackgroundInterval = 500ms;
 constexpr Duration kMaxBatchedLatency = 600ms;
 // A flow with more started requests is not quiet, even if they arrive one at a time.
 constexpr uint32_t kMaxQuietCount = 4;
+// Up to this latency, a disk may have that many small reads beyond its window.
+constexpr Duration kMaxShortQueueLatency = 150ms;
 // Write-back makes up for some of the turns that it loses to writes which join a batch.
 constexpr uint64_t kMaxWriteBackCredit = 2 * kOperationCost;
 constexpr uint64_t kMaxTurnRatio = 8;
@@ -143,8 +145,10 @@ void FairQueue::ReportStream(StreamKey stream_key, pb::OverloadReport& report) c
 
 bool FairQueue::IsContended() const {
   const MonotonicTime current_time = loop_.GetTime();
-  return (model_.HasBacklog() && current_time < guest_wait_time_ + RateHistory::kInterval) ||
-         group_.GetLag(current_time) > 0s;
+  // A request that has skipped the window waits at the device instead, where it delays other disks too.
+  const bool has_guest =
+      started_counts_[0] + started_counts_[1] > 0 || current_time < guest_wait_time_ + RateHistory::kInterval;
+  return (model_.HasBacklog() && has_guest) || group_.GetLag(current_time) > 0s;
 }
 
 void FairQueue::UpdateWaitingStreams(StreamState& stream) {
@@ -178,8 +182,12 @@ bool FairQueue::CanSkipWindow(const StreamState& stream, CreditClass credit_clas
     return true;
   const Flow& flow = stream.flows[index];
   if (flow.started_count == 0 && !model_.HasBacklog()) return true;
-  return stream.queue.GetLength(credit_class) == 1 &&
-         stream.queue.Peek(credit_class)->length <= kOperationCost && flow.started_count < kMaxQuietCount &&
+  if (stream.queue.Peek(credit_class)->length > kOperationCost) return false;
+  // A shared queue can close the window entirely. A backlog must not then get less than a quiet flow.
+  if (credit_class == CreditClass::kRead && started_counts_[index] < kMaxQuietCount &&
+      model_.GetLatency(OperationKind::kRead) < kMaxShortQueueLatency)
+    return true;
+  return stream.queue.GetLength(credit_class) == 1 && flow.started_count < kMaxQuietCount &&
          flow.virtual_time <= virtual_time_;
 }
 

@@ -63,8 +63,8 @@ class FairQueueTest : public testing::Test {
 // Until the first completions, such a device cannot be told from one with little capacity.
 TEST_F(FairQueueTest, HighLatencyAloneQueuesARequestOnlyAtTheStartOfABurst) {
   EXPECT_LT(MeasureBurstQueueDelay({20ms, 300ms, 900ms}), 50ms);
-  EXPECT_LT(MeasureBurstQueueDelay({300ms, 300ms}), 600ms);
-  EXPECT_LT(MeasureBurstQueueDelay({900ms, 900ms}), 650ms);
+  EXPECT_LT(MeasureBurstQueueDelay({300ms, 300ms}), 450ms);
+  EXPECT_LT(MeasureBurstQueueDelay({900ms, 900ms}), 600ms);
 }
 
 TEST_F(FairQueueTest, HighLatencyAloneQueuesNoRequestAfterTheStartOfABurst) {
@@ -73,7 +73,7 @@ TEST_F(FairQueueTest, HighLatencyAloneQueuesNoRequestAfterTheStartOfABurst) {
     StreamResult result;
     const auto key = AddStream(result, false);
     for (Duration time{}; time < 8s; time += 1ms) {
-      if (time == 2500ms) result.max_queue_delay = 0s;
+      if (time == 2s) result.max_queue_delay = 0s;
       SubmitReads(key, 5);
       scheduler_.RunFor(1ms);
     }
@@ -100,7 +100,7 @@ TEST_F(FairQueueTest, StartOfABurstDoesNotDelayAQuietStream) {
   SubmitReads(AddStream(deep, true), 1000);
   SubmitReads(AddStream(quiet, true), 1);
   scheduler_.RunFor(5s);
-  EXPECT_LT(quiet.max_latency, 150ms);
+  EXPECT_LT(quiet.max_latency, 120ms);
 
   disk_.SetFault(FreezeFault{}, 1s);
   scheduler_.RunFor(1100ms);

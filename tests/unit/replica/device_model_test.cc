@@ -1,0 +1,80 @@
+#include "replica/device_model.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "tests/unit/replica/test_server.h"
+
+namespace sidewinder {
+namespace {
+
+class DeviceWindowScenario {
+ public:
+  DeviceWindowScenario() { scheduler_.RunFor(100s); }
+
+  // Each round of writes takes 300 ms. The thread sees those of the second round in two parts, both late.
+  bool IsSaturatedAfterLateCompletions(Duration pause, int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      const Batch first = StartBatch();
+      const Batch second = StartBatch();
+      const Duration delay = round == 1 ? pause : 0s;
+      FinishBatch(first, 300ms + delay);
+      FinishBatch(second, delay);
+      scheduler_.RunFor(1ms);
+    }
+    return window_.IsSaturated();
+  }
+
+ private:
+  using Batch = std::vector<CongestionWindow::Operation>;
+
+  Batch StartBatch() {
+    Batch batch(8);
+    for (CongestionWindow::Operation& operation : batch)
+      operation = window_.StartOperation(GetCost(kBlockSize));
+    return batch;
+  }
+
+  void FinishBatch(const Batch& batch, Duration delay) {
+    scheduler_.RunFor(delay);
+    for (const CongestionWindow::Operation& operation : batch) window_.FinishOperation(operation);
+  }
+
+  Scheduler scheduler_;
+  SimulatedLoop loop_{scheduler_};
+  CpuWaitClock clock_{loop_, [](Duration) {}};
+  SharedQueue shared_queue_;
+  CongestionWindow window_{clock_, shared_queue_, /*disk_count=*/1};
+};
+
+TEST(DeviceModelTest, PausesOfTheThreadAreNoLastingQueueAtALongLatency) {
+  EXPECT_FALSE(DeviceWindowScenario().IsSaturatedAfterLateCompletions(60ms, 2));
+  EXPECT_FALSE(DeviceWindowScenario().IsSaturatedAfterLateCompletions(100ms, 3));
+}
+
+TEST(DeviceModelTest, OnlyRepeatedDelaysAreLag) {
+  Scheduler scheduler;
+  SimulatedLoop loop(scheduler);
+  DiskGroup group({.server_bandwidth_bytes_per_second = kGiB}, 1);
+  DeviceModel model(loop, group, group.GetMember(0));
+  model.clock().BeginOperation();
+  // Returns the lag after a pause of the thread. The requests make the server a loaded one.
+  const auto measure_lag = [&](Duration pause) {
+    loop.Pause();
+    for (Duration time{}; time < pause; time += 1ms) {
+      group.GetMember(0).read_requests.AddOperation(64 * kKiB, loop.GetTime());
+      scheduler.RunFor(1ms);
+    }
+    loop.Resume();
+    scheduler.RunFor(0s);
+    return group.GetLag(loop.GetTime());
+  };
+  EXPECT_EQ(measure_lag(60s), 0s);
+  EXPECT_EQ(measure_lag(75ms), 50ms);  // The timer is due after 25 ms.
+  EXPECT_EQ(measure_lag(5s), 200ms);
+  EXPECT_EQ(group.GetLag(loop.GetTime() + 2s), 0s);
+}
+
+}  // namespace
+}  // namespace sidewinder
