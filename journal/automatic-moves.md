@@ -99,7 +99,7 @@ and four or five moves were made. A resize, an attach and a deletion during the 
 - A move whose copy had not started showed "0 B remaining". It now shows its source's allocated space.
 - A disk that is not overcommitted is left at 97% and raises `DISK_FULL`, beside disks at 32%. No write can fail there, so that stays until snapshots make it matter.
 
-## Moves in the mass freeze (open)
+## Moves in the mass freeze
 
 `bench/mass_freeze.py --data-directory /var/tmp --freeze-seconds 15 --steady-seconds 5 --peer-servers 8` puts 216 disk files on one virtual disk. Three runs alternated with 2.0.1:
 
@@ -112,7 +112,7 @@ The third run of the new code hung in its last step, which kills the peers and r
 The other three moved at least 2, 5 and 7 replicas off "overloaded" disks, some of them off that server, and hung in the same step. They were also the three with the slowest resyncs.
 
 Two causes are likely, and neither is tested. The time during a freeze and a resync counts as hot, so a move can start as soon as the repair ends. And an idle file of the same device has no queue, so it seems to answer twice as fast.
-The benchmark now fails on any move instead of hanging. The fix should take the disk's capacity from [one model of the device](overload-redesign.md).
+The benchmark now fails on any move instead of hanging. [Both causes are now excluded](device-model.md#hot-disks).
 
 ## Not done
 

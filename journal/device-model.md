@@ -1,1 +1,76 @@
 # One model of a device, and one fair queue
+
+## Problem
+
+Release 2.0.1 had four estimates of a device's capacity, and probes, group commit and ejections all depended on its guess whether a latency was a queue. On a nearly full device the guess failed, and
+[the overload outlasted its cause](overload-collapse.md). This is the server's part of [the proposal](overload-redesign.md), and [the host's rules](ejection-rules.md) are the other.
+The old code is in [experiments/device_window](../experiments/device_window/README.md).
+
+## Result
+
+"New" has the host's new rules too. The new server was never run with the old host, which needs the old report.
+
+@RESULTS@
+
+**The size is a miss.** The window, the meters, the scheduler and both probers had 1,861 lines and 53 named constants, and now have 1,605 and 44, with the new time account. The window alone fell from 706 and 25 to 406 and 15.
+The proposal's 200 lines failed as described below. The three bandwidth classes, 343 lines, remain.
+
+What did change is the dependency: a wrong guess now only makes the window too large or too small. Probes follow the measured latency, and the host reads where a write has waited.
+
+## Where the proposal was wrong
+
+| Proposal | Built | Why |
+| --- | --- | --- |
+| Rates as one cost | Operations and bytes | On paper: equal devices differ by 4.7 to 13 times in cost per second when request sizes differ, and four times eject. The window and the queue do use the one cost. |
+| A sustained rate from 10 minutes | From 400 ms, or a probe | On paper: when both replicas get a limit, the queue forms at the slower one, and the other keeps its stale rate. |
+| The base latency is the lowest mean of 4 s, with no state | A test by less load, and a state for a standing queue | On paper, a step would take 4 s to learn. Without the state, see the first and the last step below. |
+| One budget per `st_dev` | The server's total load in each test | A controller's limit and the simulator's have no common `st_dev`. |
+| Write-back's weight rises with the fill | A fixed weight, and the writers' weights once the store is full | Weights by the number of held writes left a quiet p99 of 966 ms at 980 and 1,231. |
+| A token that is offered, and extended after 300 ms | A flag for volumes above half of the mean load. The host waits 300 ms without it. | A starved server would answer the second poll too late. |
+
+## Steps
+
+Each row is measured after the one above it, with one seed. Rows marked G also had [group commit](../experiments/group_commit), which was not shipped.
+
+| Change | Effect |
+| --- | --- |
+| A window each for reads and writes, since a throttle queues them apart. If 60% of the load takes 80% as long, that is the base latency. | Each took the other's queue for its base, which rose from 17 to 697 ms in 7 s. Quiet p99 1.7 s, and a false ejection. |
+| After less load has lowered the latency, only a drain may raise the base | Quiet p99 107 ms in that case. Goodput under an IOPS limit was 2.0 times the limit, against 7.5 before. |
+| A write may join an open batch of up to 128 KiB beyond the window | 8.5 times. Without counting the write's own size, 7 of 24 cases missed a target. |
+| Tests use the server's total load. A wait behind another disk's earlier operation is no silence. Initial windows are divided among the disks. | 24 disks behind 200 IOPS: from 28 and 30 false ejections to none, and a quiet p99 of 414 and 701 ms. 2.0.1 has 1,280 and 1,064. |
+| A test before a step; more samples in the averages at a high load | Misses among 24 hard burst cases: 7, 5, then 2 |
+| Only the operation at the head shows a queue, by number and not by time | The first burst at 300 ms after a random latency waited 516 ms instead of 3,555. Stragglers had counted as saturation. |
+| G: the threshold is halfway between a queue's prediction and none. Progress probes count as no load. | 0 of 24, but 31 false ejections on 24 disks: half of their queue was probes that no disk saw move. |
+| G: probes publish their progress. Reordering replaces jitter, which a growing queue has too. | No ejection on 24 disks, and 1 of 24 burst cases |
+| A load that implies under 28 operations per second is no queue | A disk at 1.1 s with 10 writes per second no longer holds them for 757 ms. A minimum window for that rate was tried first, and kept the load from ever falling far enough for a test. |
+| A drain extrapolates the base latency to no load | After a freeze, a base of 453 ms fell to 29 in one drain. It had fallen from 456 to 223. |
+| **A queue that has been proven for 1 s stands:** silence and reordering then show nothing, until a drain proves nothing | Real loop device at 2 C, four servers: the longest quiet wait fell from 4.2 to 0.8 s, false ejections from 4 to 0, and the p99 after the overload from 4,563 to 107 ms. |
+| Reads and writes that both meet a queue take turns by their backlogs | Mixed cases of the matrix that missed: from 5 to 0. Reads had taken half of the slower replica. |
+
+**The simulator had hidden the largest fault.** It passed `thaw` from the third row on. A trace of the real throttled device showed two things that it lacks: other servers' bursts of over 1,000 operations cause long silences,
+and single writes pass the whole queue in 4 ms. Each server took the first for a step in latency and the second for randomness, and the queue grew to 2.5 s.
+
+Write-back first lost every turn to the writes that joined a batch, and the store filled. Letting it save 32 operations of credit cut the goodput of a burst from 7.3 to 2.3 times the IOPS limit, and 2 operations to 5.8. It saves 2.
+
+## Background traffic
+
+It gets a sixteenth of the cost, and at least one request per 500 ms, while guests wait for a saturated disk or the server lags. The disk then admits one resync at a time, and a replica that was ejected as slow only after 60 s.
+These rules were not measured by themselves.
+
+**Without `disk_bandwidth`, a rebuild still gets 6.5%, and 15% is impossible on an idle disk.** Take a device of speed S, and the same one behind a throttle of S/2 that grants 100 ms in advance. A fifth of the second is 0.1 S in each second,
+and the throttle passes that much at full speed. So no traffic within the promise tells them apart, and any safe rule gives the first at most 10%. Guests could show more, but those that show 80% make the rebuild yield anyway.
+The bandwidth classes stay because they see a queue of 2 ms, where the model needs 12, and the 20% depend on that.
+
+## Hot disks
+
+A disk file counted as hot whenever its guests waited, and an idle file of the same device reported no latency at all. Each disk now reports the mean latency of all its device operations, probes included.
+It is hot only if that is twice the median of the server's disks without a queue, and a target's must be half of the source's. A freeze or a resync restarts the 10 s.
+The window's own state was not used: it ignores queues under 50 ms, and [eight reads of 20 ms](automatic-moves.md#hot-disks) are worth a move.
+
+## Not done
+
+- Two disks behind 400 IOPS, with four volumes at a depth of 1,024 writes, give a quiet volume a p99 of 0.5 to 1.1 s. That is not diagnosed.
+- Journal markers per request still rise with the latency, and messages and polls with an overload, so the `work-*` cases of disks fail.
+- Several cases of the burst grid pass with little margin: changes that should not matter have moved their longest wait between 1.6 and 2.4 s.
+- A step to a long latency directly after seconds of saturation is learned only at a drain, up to 3 s later.
+- A disk that takes over 50 ms per write sends no capacity probes, so only its guests can show that it is the faster replica.
