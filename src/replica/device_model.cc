@@ -21,8 +21,9 @@ DeviceModel::DeviceModel(EventLoop& loop, DiskGroup& group, DiskGroup::Member& m
 // A single pause is no lag, and neither are the delays of a server without load.
 void DeviceModel::RecordThreadDelay(Duration delay) {
   const MonotonicTime current_time = loop_.GetTime();
-  if (delay < kMinLagDelay || kMinServerCapacity.Exceeds(group_.GetRequestThroughput(current_time).peak))
-    return;
+  if (delay < kMinLagDelay) return;
+  group_.RecordThreadDelay(delay, current_time);
+  if (kMinServerCapacity.Exceeds(group_.GetRequestThroughput(current_time).peak)) return;
   if (current_time - delay - last_delay_time_ < kMaxLagGap)
     group_.RecordLag(std::min(delay, kMaxLagGrowthFactor * last_delay_), current_time);
   last_delay_ = delay;

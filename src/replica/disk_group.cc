@@ -72,7 +72,13 @@ void DiskGroup::RecordLag(Duration lag, MonotonicTime current_time) {
   lag_expiry_time_ = current_time + kLagLifetime;
 }
 
-RecentThroughput DiskGroup::GetRequestThroughput(MonotonicTime current_time) const {
+void DiskGroup::RecordThreadDelay(Duration delay, MonotonicTime current_time) {
+  if (delay < GetThreadDelay(current_time)) return;
+  thread_delay_ = delay;
+  delay_expiry_time_ = current_time + RateHistory::kCurrentPeriod + delay;
+}
+
+RecentThroughput DiskGroup::GetRequestThroughput(MonotonicTime current_time, Duration lag) const {
   ThroughputHistory requests;
   for (const Member& member : members_) {
     requests.AddHistory(member.read_requests.GetHistory(current_time));
@@ -80,7 +86,7 @@ RecentThroughput DiskGroup::GetRequestThroughput(MonotonicTime current_time) con
     requests.operations.AddHistory(member.write_back_operations.GetHistory(current_time));
   }
   // A lagging thread delivers in bursts, of which the period must cover several.
-  return requests.GetRecent(RateHistory::kCurrentPeriod + 2 * GetLag(current_time));
+  return requests.GetRecent(RateHistory::kCurrentPeriod + 2 * std::max(lag, GetLag(current_time)));
 }
 
 uint64_t DiskGroup::GetServerBandwidth() const {

@@ -69,8 +69,14 @@ class DiskGroup {
     return current_time < lag_expiry_time_.load() ? lag_.load() : 0s;
   }
 
+  // The same for every late timer, also that of a single pause or of a server with little load.
+  void RecordThreadDelay(Duration delay, MonotonicTime current_time);
+  Duration GetThreadDelay(MonotonicTime current_time) const {
+    return current_time < delay_expiry_time_.load() ? thread_delay_.load() : 0s;
+  }
+
   // Each write-back counts as an operation: it takes CPU time too, and a peer's probe writes cause none.
-  RecentThroughput GetRequestThroughput(MonotonicTime current_time) const;
+  RecentThroughput GetRequestThroughput(MonotonicTime current_time, Duration lag = 0s) const;
 
   uint64_t GetServerBandwidth() const;
   double GetBackgroundFraction() const { return background_fraction_; }
@@ -88,6 +94,8 @@ class DiskGroup {
   std::vector<Member> members_;
   std::atomic<double> background_fraction_;
   SharedQueue shared_queue_;
+  std::atomic<Duration> thread_delay_;
+  std::atomic<MonotonicTime> delay_expiry_time_;
   std::atomic<Duration> lag_;
   std::atomic<MonotonicTime> lag_expiry_time_;
   std::atomic<uint64_t> stream_count_;

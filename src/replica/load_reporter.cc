@@ -80,7 +80,9 @@ void LoadReporter::WriteProbe(uint64_t byte_count, StatusCallback callback) {
 
 void LoadReporter::FillReport(pb::OverloadReport& report) const {
   const MonotonicTime current_time = loop_.GetTime();
-  const Duration lag = group_.GetLag(current_time);
+  // A rate must cover more than the time in which the threads did not run, which may have ended only now.
+  const Duration lag = std::max({group_.GetLag(current_time), group_.GetThreadDelay(current_time),
+                                 current_time - disk_.model().clock().GetArrivalReading().time});
   const auto get_delivered = [&](const DiskGroup::Member& member) {
     return member.device_operations.GetHistory(current_time)
         .GetCurrent(RateHistory::kCurrentPeriod + 2 * lag);
@@ -98,8 +100,8 @@ void LoadReporter::FillReport(pb::OverloadReport& report) const {
   const bool has_backlog = member_.HasBacklog(current_time);
   SetLoad(*report.mutable_disk(), get_delivered(member_), GetSustainedRate(member_), has_backlog);
   SetLoad(*report.mutable_all_disks(), backlogged_sum, sustained_sum, has_backlog);
-  SetLoad(*report.mutable_server(), group_.GetRequestThroughput(current_time).current,
-          writes.GetCurrent(RateHistory::kCurrentPeriod + 2 * lag), lag > 0s);
+  SetLoad(*report.mutable_server(), group_.GetRequestThroughput(current_time, lag).current,
+          writes.GetCurrent(RateHistory::kCurrentPeriod + 2 * lag), group_.GetLag(current_time) > 0s);
 }
 
 }  // namespace sidewinder
