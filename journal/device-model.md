@@ -10,7 +10,28 @@ The old code is in [experiments/device_window](../experiments/device_window/READ
 
 "New" has the host's new rules too. The new server was never run with the old host, which needs the old report.
 
-@RESULTS@
+| Simulator | 7baa88f | New |
+| --- | --- | --- |
+| Burst grid, of 280 | 280 | 280 |
+| Overload matrix, of 324 | 323 | 318 |
+| Saturation cases, of 60 | 17 | 38 |
+| `thaw`, longest wait in five seeds, s | 1.0-13.7 | 1.0-1.7 |
+| `slowdown-disk` | 3.2 | 1.3-1.4 |
+
+These runs precede the last row of the steps below, after which 71 of the matrix's 72 disk cases with reads and at least half the capacity passed, instead of 66.
+
+`bench/saturation.py --resources loop-device` had one run of the shipped window, on four cores that builds also used. [The baseline](saturation-baseline.md) has two runs, with a shorter timeout and an older store.
+
+| Loop device | Baseline | New |
+| --- | --- | --- |
+| 0.85 C: longest wait, s; healed, s | 0.6-0.7; 5-7 | 0.62; 16 |
+| 2 C: false ejections | 18, 11 | 0 |
+| 2 C: longest quiet wait, s | **6.6, 7.8** | **8.4** |
+| 2 C: healed, s | **Over 60** | **Over 120** |
+| 0.5 C after it: p99, ms | **1,191, 1,762** | 143 |
+
+So two cells still fail. The quiet wait was 0.8 s in a run with 20 s of resync, and the 8.4 s are not diagnosed. The resources `disk` and `real-disk`, and the mass freeze on a real disk, were not run.
+The real thaw on a shared device passed once and failed once, both on busy cores.
 
 **The size is a miss.** The window, the meters, the scheduler and both probers had 1,861 lines and 53 named constants, and now have 1,605 and 44, with the new time account. The window alone fell from 706 and 25 to 406 and 15.
 The proposal's 200 lines failed as described below. The three bandwidth classes, 343 lines, remain.
@@ -49,6 +70,9 @@ Each row is measured after the one above it, with one seed. Rows marked G also h
 
 **The simulator had hidden the largest fault.** It passed `thaw` from the third row on. A trace of the real throttled device showed two things that it lacks: other servers' bursts of over 1,000 operations cause long silences,
 and single writes pass the whole queue in 4 ms. Each server took the first for a step in latency and the second for randomness, and the queue grew to 2.5 s.
+
+**A regression that only real processes showed.** Two equally starved servers ejected each other in four of four runs. One that had not run for a second, and had stated no lag yet, reported a rate of 0.
+The first guess, a false backlog of the disk, was wrong. Rates now cover twice the last wait for a CPU, and three of three runs passed.
 
 Write-back first lost every turn to the writes that joined a batch, and the store filled. Letting it save 32 operations of credit cut the goodput of a burst from 7.3 to 2.3 times the IOPS limit, and 2 operations to 5.8. It saves 2.
 

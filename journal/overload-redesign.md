@@ -1,6 +1,6 @@
 # A design for overload control with half the code
 
-**Status: a proposal, and not built.** It follows from [the diagnosis](overload-collapse.md) and [the baseline](saturation-baseline.md). Each part says whether
+**Status: a proposal. [The server](device-model.md) and [the host](ejection-rules.md) were built with changes.** It follows from [the diagnosis](overload-collapse.md) and [the baseline](saturation-baseline.md). Each part says whether
 an experiment supports it. Build it beside the present one, and compare both on `bench/saturation.py`, the simulator's overload and burst matrices, and the slow-disk tests.
 
 ## What the measurements ask for
