@@ -18,7 +18,7 @@ The old code is in [experiments/device_window](../experiments/device_window/READ
 | `thaw`, longest wait in five seeds, s | 1.0-13.7 | 1.0-1.7 |
 | `slowdown-disk` | 3.2 | 1.3-1.4 |
 
-These runs precede the last row of the steps below, after which 71 of the matrix's 72 disk cases with reads and at least half the capacity passed, instead of 66.
+These runs precede the last changes. After them, the matrix passed 323 and the burst grid **279**: a step to a median of 100 ms directly after an overload waited 5.5 s and ejected three replicas. That is open.
 
 `bench/saturation.py --resources loop-device` had one run of the shipped window, on four cores that builds also used. [The baseline](saturation-baseline.md) has two runs, with a shorter timeout and an older store.
 
