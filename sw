@@ -163,7 +163,8 @@ run_tidy_stage() {
   {
     jq -r '.[].file | select(test("/build/fuzz/(proto|src/version)/") | not)' build/fuzz/compile_commands.json |
       xargs -d '\n' ls --zero -S
-    list_sources -name '*.cc' -path './experiments/*'
+    # The two replaced designs compile only at the commit that their README names.
+    list_sources -name '*.cc' -path './experiments/*' -not -path '*/device_window/*' -not -path '*/load_evidence/*'
   } | run_clang_tidy -p build/fuzz
   # This check ignores included files, and a unity translation unit includes every source file.
   configure_preset fuzz -B build/per-file -DCMAKE_UNITY_BUILD=OFF

@@ -16,6 +16,7 @@ struct SnapshotKey {
   ReplicaId replica_id = 0;
   SnapshotId snapshot_id = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 reports the generated comparison with 0.
   auto operator<=>(const SnapshotKey&) const = default;
 };
 

@@ -23,7 +23,7 @@ Frame ConsumeLoadRequest(FuzzedDataProvider& input) {
                                : std::numeric_limits<double>::infinity();
   };
   pb::ProgressRequest request;
-  request.set_requests_load(true);
+  request.set_reported_replica_id(ConsumeReplicaId(input));
   request.mutable_required_capacity()->set_operations_per_second(consume_rate());
   request.mutable_required_capacity()->set_bytes_per_second(consume_rate());
   return {{.type = FrameType::kGetProgress}, SerializeMessage(request)};
