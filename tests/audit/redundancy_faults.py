@@ -74,11 +74,13 @@ class RedundancyFaultDriver(RecoveryFaultDriver):
         """The domain returns during the rebuilds of its replicas, or after them."""
         self._cli.wait_until_healthy()
         servers, hosts = self._list_domain_nodes()
-        with self._record_fault("attach", *self._volumes) if hosts else contextlib.nullcontext():
-            with self._interrupt_nodes(*servers, *hosts, kinds=[*CRASHES, "pause"]):
-                if hosts:
-                    self._take_over_volumes(timeout=4)
-                self._sleep_randomly(3, 12)
+        # A suspended owner attaches again when it returns.
+        names = [volume["name"] for volume in self._cli.list_volumes() if volume["host"] in hosts]
+        with (self._record_fault("attach", *names),
+              self._interrupt_nodes(*servers, *hosts, kinds=[*CRASHES, "pause"])):
+            if hosts:
+                self._take_over_volumes(timeout=4)
+            self._sleep_randomly(3, 12)
 
     def run_domain_partition_scenario(self):
         """The domain's guests keep running, and its nodes still reach each other."""
