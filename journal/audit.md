@@ -229,3 +229,20 @@ A host that is cut off, rather than stopped, is suspended only after its connect
 **One defect, a hang** (simulator seed 13616934, with five forced faults). A host got a generation, reached no server, began to detach and restarted. A restore of etcd then lost that generation, and no replica had it. The host repeated its
 detach report for ever, since the controller answered "unavailable" in case a verification would find the grant. The report of an attach that has committed nothing holds no evidence, so it is now refused finally, and the host attaches anew.
 Accepting it, the first attempt, would have let its `is_unwritten` flag apply to another host's generation. `DetachOfAnUnknownGenerationIsRepeatedOnlyWithARecord` tests it.
+
+## Three replicas and failure domains
+
+The audit assumed two replicas on three servers. An independent model tester added `--replicas`, `--racks` and `redundancy_faults.py`. The scenarios that leave one survivor now stop all of its peers.
+All runs were on tmpfs, two or three at a time on three shared cores, with a load average of up to 160 on 32. None had a violation.
+
+| Seeds | Cluster | Scenarios | Requests | Ejections | Longest wait with a healthy replica |
+| --- | --- | --- | --- | --- | --- |
+| 3101, 3104, 3106, 3110 | Four racks, both counts | Changes of the count; loss and partition of a rack | 329,087 | 64 | 1.64 s |
+| 3109 | Three racks, both counts | Five losses and five partitions of a rack | 47,439 | 37 | 1.63 s |
+| 3103, 3105, 3108, 3111 | Four servers, three replicas | Earlier scenarios: crashes, damage, old disks, restores, suspensions, slow disks | 310,742 | 186 | 1.74 s |
+| 3107 | Three servers, upgraded from 2.0.1 | Changes of the count; loss and partition of a server | 59,151 | 27 | 1.02 s |
+
+Seeds 3101 to 3105 precede the servers' new fair queue. The highest background share was 17.7%. The overload scenarios did not run with three replicas.
+
+Two mistakes were the driver's. Seed 3102 was stopped without a check: three replicas on three servers cannot heal after a declaration of loss, so a cluster now has one spare server.
+And the first `domain_outage` recorded an attach for every volume, which excused the waits of the surviving host. Seeds 3109 and 3110 record it only for the lost host's volumes.

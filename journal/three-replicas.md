@@ -63,3 +63,14 @@ Of 11,500 seeds, of which 4,500 forced changes of the count, one failed. It was 
   A merge still takes each write from one source, so a wait may be possible if both holders lack other writes. That is untested.
 - A takeover still has to fence every in-sync replica, so a third one makes it more likely to wait. Skipping one needs a quorum rule for ejections and reads.
 - The cost in host CPU time and bandwidth was not measured.
+
+## An independent test
+
+An independent model tester ran [the audit](audit.md#three-replicas-and-failure-domains), which found no wrong read. Other checks found two defects:
+
+- **Two flapping disks under one volume.** A replica left a flapping disk only while every other one was available, so two that failed together blocked each other. One other available replica now suffices, as it does with
+  two replicas. The second moves after the first move has ended, which needs it to be in sync once. With two servers frozen for 3.5 s of every 5.5 s, both replicas moved. Two unavailable servers of different domains may
+  exceed `max_unavailable_server_fraction` in a small cluster, and then nothing moves.
+- **`volume replicas` printed an empty error** against a controller of 2.0.1, since gRPC gives an unknown method no message. Every command now names the cause.
+
+A rack of a fleet that was 69% full, in three racks, had room for four of its six replicas. Those were rebuilt, no write failed, and the other two volumes stayed on one copy until the rack returned.
