@@ -171,6 +171,9 @@ But the other host knows whether its own VM is incoming, and a source completes 
 
 **Cost.** That VM's host keeps the volume until the peer has answered. So in a partition, a successor that was booted on the standby waits for the contact or a detach once the terminated VM has written.
 
+An independent model tester showed that the wait also hit the resumed source: its destination's next write started a handover, which stopped the source's I/O and could not finish before the contact returned.
+The host now keeps serving while it keeps the volume. Only a restart of its daemon in that state still makes the source wait.
+
 The rest has equal histories. In each, the hosts have no contact, and VM A is on the owner, and incoming VM B on the standby.
 
 | What the nodes see | One history | The other |
@@ -192,5 +195,6 @@ closed, because a silent peer delays each new connection on the owner for as lon
 | The standby read the close late, by less than the 700 ms that count as a stall. Its interval then ended after the owner's. | The interval starts at the last timer tick but one, which is 200 to 400 ms before the close is read. |
 | A connection that arrived during a running exchange was admitted when that exchange timed out. | Each caller waits for its own 700 ms. |
 
-The first guess was that calls fail at once in a partition. Measured admissions took 0.70 s each. A network that rejects packets instead of dropping them may still do that; it is untested.
+The first guess was that calls fail at once in a partition. Measured admissions took 0.70 s each. But an independent model tester measured 5 to 27 ms behind a firewall rule that answers with a TCP reset.
+That looks like a daemon that is down, so a failed call now waits out the 700 ms too. The cost falls on each new connection in a migration whose other daemon is down.
 Removing the interval would end this kind of fault, but a detach right after a disconnect would then discard final writes that run today.

@@ -187,9 +187,11 @@ void Attachment::Reconcile() {
   }
   const bool is_steady = status.state() == pb::AttachmentStatus::HEALTHY ||
                          status.state() == pb::AttachmentStatus::RESYNCING || !mirror_;
-  ScheduleReconcile(mirror_phase_ == MirrorPhase::kDraining ? kDrainCheckInterval
-                    : is_steady                             ? kSteadyCheckInterval
-                                                            : kUnsteadyCheckInterval);
+  const bool is_leaving = mirror_phase_ == MirrorPhase::kDraining ||
+                          (IsOwner() && assignment().mode() == pb::ATTACHMENT_MODE_STANDBY);
+  ScheduleReconcile(is_leaving  ? kDrainCheckInterval
+                    : is_steady ? kSteadyCheckInterval
+                                : kUnsteadyCheckInterval);
 }
 
 void Attachment::ScheduleReconcile(Duration delay) {
@@ -197,7 +199,9 @@ void Attachment::ScheduleReconcile(Duration delay) {
 }
 
 void Attachment::AdvanceMirrorPhase() {
-  const bool should_own = !removal_start_time_ && assignment().mode() != pb::ATTACHMENT_MODE_STANDBY;
+  // The volume cannot leave before the peer knows of a resumed VM, so that VM keeps its disk meanwhile.
+  const bool should_own = !removal_start_time_ && (assignment().mode() != pb::ATTACHMENT_MODE_STANDBY ||
+                                                   (IsOwner() && router_.IsReportingResume()));
   if (mirror_phase_ == MirrorPhase::kDetached) {
     counters_.mirror += mirror_->GetStatus().counters;
     tracker_->FailAbortedRequests();

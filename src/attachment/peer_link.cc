@@ -15,8 +15,7 @@ pb::PeerState PeerLink::ServeExchange(const pb::PeerState& state) {
 void PeerLink::StartExchange() {
   running_callbacks_ = std::exchange(waiting_callbacks_, {});
   timer_.Start(kExchangeTimeout, [this] {
-    std::ranges::move(std::exchange(waiting_callbacks_, {}), std::back_inserter(expiring_callbacks_));
-    expiry_timer_.Start(0ns, [this] { RunExpiredCallbacks(); });
+    AwaitDeadlines(waiting_callbacks_);
     handler_.HandleExchangeFailure(/*is_timeout=*/true);
     FinishExchange(/*is_successful=*/false);
   });
@@ -30,8 +29,15 @@ void PeerLink::StartExchange() {
         }
         if (!state.ok() && !absl::IsPermissionDenied(state.status()))
           handler_.HandleExchangeFailure(absl::IsDeadlineExceeded(state.status()));
+        // A network that rejects the call looks like a daemon that is down.
+        if (absl::IsUnavailable(state.status())) AwaitDeadlines(running_callbacks_);
         FinishExchange(state.ok());
       }));
+}
+
+void PeerLink::AwaitDeadlines(std::vector<Waiter>& waiters) {
+  std::ranges::move(std::exchange(waiters, {}), std::back_inserter(expiring_callbacks_));
+  RunExpiredCallbacks();
 }
 
 void PeerLink::RunExpiredCallbacks() {

@@ -40,7 +40,7 @@ class PeerLink {
       : loop_(loop), client_(client), handler_(handler), timer_(loop), expiry_timer_(loop) {}
 
   // Runs `callback` after an exchange that starts after this call, or once the peer has failed to answer. A
-  // silent peer gets all of kExchangeTimeout, since it relies on that to order its writes.
+  // silent or unreachable peer gets all of kExchangeTimeout, since it relies on that to order its writes.
   void Synchronize(Task callback = [] {});
   // Answers the peer's call.
   pb::PeerState ServeExchange(const pb::PeerState& state);
@@ -60,6 +60,8 @@ class PeerLink {
   };
 
   void StartExchange();
+  // Takes `waiters`, and runs each at its deadline.
+  void AwaitDeadlines(std::vector<Waiter>& waiters);
   void RunExpiredCallbacks();
   void FinishExchange(bool is_successful);
   pb::PeerState BuildState();
@@ -78,7 +80,7 @@ class PeerLink {
   bool is_synchronized_ = false;
   std::vector<Waiter> running_callbacks_;
   std::vector<Waiter> waiting_callbacks_;
-  std::deque<Waiter> expiring_callbacks_;  // They arrived during an exchange that has timed out.
+  std::deque<Waiter> expiring_callbacks_;  // Their exchange has failed before their deadline.
   Timer timer_;                            // Pending while an exchange is due or running.
   Timer expiry_timer_;
   CallbackScope exchange_scope_;

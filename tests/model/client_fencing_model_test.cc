@@ -166,8 +166,7 @@ class ClientFencingModel final : public StateSearch<State> {
     });
     AddStep(index == state.source_index && !process.is_detached && !has_successor && !process.is_replaced,
             "terminate the destination, and resume process", index, [&](State& next) {
-              if ((process.start_rank != 0 || process.is_displaced) &&
-                  !(process.is_draining && process.may_have_successor))
+              if (process.start_rank != 0 || process.is_displaced)
                 next.processes[index].undone_index = state.running_index;
               run_vm(next, kNone);
             });

@@ -851,6 +851,24 @@ def test_stalled_destination_spares_the_successor_of_its_resumed_source(start_cl
     check_promise(guest.read_data(offset) == NEW_DATA, "the destination has overwritten the new VM's data")
 
 
+def test_resumed_source_keeps_its_disk_while_its_destination_requests_it_in_a_partition(start_cluster,
+                                                                                        exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    _, source, destination = migrate_and_limit_iops(cluster, exit_stack)
+    offset = submit_writes_and_terminate(destination)
+    destination.process.send_signal(signal.SIGSTOP)
+    cluster.run("volume", "limit", "vol0", "--iops", 0)  # Its host then has no write of it.
+    cluster.run("cluster", "partition", "host0", "host1")
+    source.run_qmp("cont")
+    source.write_data(offset, NEW_DATA)
+    destination.process.send_signal(signal.SIGCONT)
+    time.sleep(1)
+    source.write_data(0, NEW_DATA, timeout=10)
+    cluster.run("cluster", "heal")
+    destination.process.wait(timeout=60)
+    check_promise(source.read_data(offset) == NEW_DATA, "the destination has overwritten its source")
+
+
 def test_vm_migrates_back_and_forth_beside_its_stopped_sources(cluster, exit_stack):
     attachments = attach_with_standby(cluster)
     guest = ScriptedGuest(exit_stack, attachments[0], "nbd")

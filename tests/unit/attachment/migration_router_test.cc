@@ -341,6 +341,18 @@ TEST_F(MigrationRouterTest, DestinationWaitsForASilentSourceButNotForOneThatIsDo
   EXPECT_TRUE(history.MayStart(7));
 }
 
+// The standby may run a final write unannounced for that long, and a rejected call says nothing about it.
+TEST_F(MigrationRouterTest, ConnectionWaitsForTheExchangeTimeoutIfTheCallFailsAtOnce) {
+  HandOver(peer);
+  is_partitioned = true;
+  bool is_admitted = false;
+  peer.SynchronizeWithPeer([&] { is_admitted = true; });
+  scheduler.RunFor(PeerLink::kExchangeTimeout - 10ms);
+  EXPECT_FALSE(is_admitted);
+  scheduler.RunFor(20ms);
+  EXPECT_TRUE(is_admitted);
+}
+
 TEST_F(MigrationRouterTest, NothingOfAnEarlierMigrationAffectsTheNext) {
   peer_history.RecordLogStart(/*is_refilled=*/false, /*connection_id=*/0);
   router.RegisterClient(nullptr, 7, client_kind);
