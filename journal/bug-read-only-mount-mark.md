@@ -36,7 +36,9 @@ A running host needs no new mark: the disk has only writes that its mark covers,
 The rest is what a failed write is before a restart: visible, but not durable. So the host gives their reads the server's refusal of a failed write, and the existing rules apply. A guest's read waits, a copy includes the write,
 and that copy is repeated if the source's connection ends.
 
-**Cost.** If the host and the server have both lost their marks, reads of the acknowledged writes that the mark block lacks, those of the last 50 to 500 ms, wait for the rebuild too. A server of release 2.0.1 sends no list,
-so all of its replayed writes wait.
+**Cost.** If the host and the server have both lost their marks, reads of the acknowledged writes that the mark block lacks, those of the last 50 to 500 ms, wait for the rebuild too. A server of release 2.0.1 sends no list.
+At first all of its replayed writes waited. An independent model tester showed that this hung acknowledged writes in a rolling upgrade, in five of five orders of crashes, which a 2.0.1 host served.
+That server lists the writes in journal order, so if the host's mark lacks the disk's last N records, only the last N writes wait. On a disk that other volumes have written since, or without the host's mark, that can still be all of them,
+until the rebuild or the server's upgrade.
 
 **Test.** `test_power_loss_after_a_read_only_mount_spares_the_last_copy` and `test_cached_journal_record_of_a_read_only_mount_is_no_mark` in tests/integration/cases/test_read_only_mount.py, and `OpenStateTest`.

@@ -72,6 +72,14 @@ bool IsRecordInMark(const WriteMark& mark, uint64_t mount_id, uint64_t record_se
   return distance < mark.holes.size() ? !mark.holes[distance] : GetHoleCount(mark) == mark.holes.count();
 }
 
+uint64_t CountUnprovenRecords(const WriteMark& mark, const WriteMark& last_mark) {
+  if (mark.mount_id != last_mark.mount_id || GetHoleCount(mark) != mark.holes.count()) return UINT64_MAX;
+  uint64_t count =
+      GetHighestRecord(last_mark) - std::min(GetHighestRecord(last_mark), GetHighestRecord(mark));
+  for (HoleBitmap holes = mark.holes; holes.any(); holes >>= 1) ++count;
+  return count;
+}
+
 bool EndsWithReadOnlyMount(std::span<const WriteMark> mount_history) {
   return mount_history.size() >= 2 &&
          mount_history.back().mount_id == MakeReadOnlyMountId(mount_history[mount_history.size() - 2]);

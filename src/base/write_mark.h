@@ -50,6 +50,9 @@ bool EndsWithReadOnlyMount(std::span<const WriteMark> mount_history);
 
 // True if `mark` proves that the journal record `record_sequence` of the mount `mount_id` is durable.
 bool IsRecordInMark(const WriteMark& mark, uint64_t mount_id, uint64_t record_sequence);
+// Returns how many records at the end of `last_mark` must be omitted so that `mark` proves all others
+// durable.
+uint64_t CountUnprovenRecords(const WriteMark& mark, const WriteMark& last_mark);
 
 // The growing set of one mount's durable journal records, which complete in any order.
 class DurableRecordSet {

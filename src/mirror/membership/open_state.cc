@@ -19,13 +19,17 @@ WriteMark OpenState::GetOpenMark() const {
 RangeSet OpenState::FindUnflushedRanges(const WriteMark& acknowledged_mark) const {
   RangeSet ranges;
   if (!EndsWithReadOnlyMount(mount_history_)) return ranges;
-  // Without that list, nothing proves that any replayed write is durable.
+  const WriteMark& last_mark = mount_history_.rbegin()[1];
+  // A server of release 2.0.1 gives only the order of the records.
   const bool is_listed = reply_.has_unflushed_writes();
-  for (const auto& write : (is_listed ? reply_.unflushed_writes() : reply_.replayed_writes()).writes()) {
+  const auto& writes = (is_listed ? reply_.unflushed_writes() : reply_.replayed_writes()).writes();
+  const uint64_t unproven_count = CountUnprovenRecords(acknowledged_mark, last_mark);
+  uint64_t remaining_count = writes.size();
+  for (const auto& write : writes) {
+    const bool is_proven = is_listed ? IsRecordInMark(acknowledged_mark, last_mark.mount_id, write.sequence())
+                                     : remaining_count-- > unproven_count;
     const ByteRange range{write.offset(), write.length()};
-    if (range.length == 0 || !range.IsAligned(kSectorSize) || !range.FitsIn(kMaxVolumeSize)) continue;
-    if (!is_listed ||
-        !IsRecordInMark(acknowledged_mark, mount_history_.rbegin()[1].mount_id, write.sequence()))
+    if (!is_proven && range.length > 0 && range.IsAligned(kSectorSize) && range.FitsIn(kMaxVolumeSize))
       ranges.Add(range);
   }
   return ranges;

@@ -49,5 +49,26 @@ TEST(OpenStateTest, WritesOfAReadOnlyMountAreUnflushedUnlessTheMarkHasTheirRecor
   EXPECT_EQ(state.FindUnflushedRanges(records.GetMark(kEmptyMount.mount_id)).GetRuns().size(), 4);
 }
 
+TEST(OpenStateTest, WithoutRecordSequencesOnlyTheLastWritesAreUnflushed) {
+  const uint64_t mount_id = kWrittenMount.mount_id;
+  const WriteMark last_mark = DurableRecordSet(/*last_sequence=*/4).GetMark(mount_id);
+  pb::OpenReply reply;
+  *reply.add_mount_history() = EncodeMark(last_mark);
+  *reply.add_mount_history() = EncodeMark({MakeReadOnlyMountId(last_mark), 0});
+  for (uint64_t index = 1; index <= 4; ++index) {
+    pb::ReplayedWrites::Write& write = *reply.mutable_replayed_writes()->add_writes();
+    write.set_offset(index * kMiB);
+    write.set_length(kMiB);
+  }
+  OpenState state(/*replica_id=*/1);
+  state.RecordOpen(reply);
+  EXPECT_TRUE(state.FindUnflushedRanges(last_mark).IsEmpty());
+  DurableRecordSet records(/*last_sequence=*/1);
+  records.AddRecord(3);
+  EXPECT_EQ(state.FindUnflushedRanges(records.GetMark(mount_id)).GetRuns(),
+            (std::vector<ByteRange>{{2 * kMiB, 3 * kMiB}}));
+  EXPECT_EQ(state.FindUnflushedRanges({}).GetRuns(), (std::vector<ByteRange>{{kMiB, 4 * kMiB}}));
+}
+
 }  // namespace
 }  // namespace sidewinder
