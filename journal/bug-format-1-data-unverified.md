@@ -92,7 +92,7 @@ each such sector would leave every volume that took 32,768 scattered writes degr
 
 **Fix.** The ambiguous sectors become *deferred* in that replica's `ReplicaDifference`. The resync skips them, and the rejoin returns them to the reconciliation, which reports differences. A guest's read ends the deferral of
 the sectors that it returns, so that no later read undoes it. Nothing is deferred for a replica that a rebuilt record lists, that was being ejected, or whose intent is invalid. After the loss of the host's marks, the replica must
-also prove that it is no old copy: otherwise it could rejoin without acknowledged writes.
+also prove that it is no old copy, or [lacks only listed writes](#further-finds): otherwise it could rejoin without acknowledged writes.
 
 **Cost.** Such a resync stores no progress, since a checkpoint declares a range equal. As without an exclusion, a forgotten write in flight reads as `EIO` until it is overwritten or an operator chooses.
 
@@ -100,6 +100,24 @@ also prove that it is no old copy: otherwise it could rejoin without acknowledge
 
 **Test.** `test_resync_of_a_replica_that_missed_the_attach_keeps_the_intact_copy` and `test_ejection_before_the_reconciliation_keeps_the_intact_copy` returned the flipped bit before the fix.
 `test_resync_of_a_replica_that_missed_the_attach_copies_what_the_guest_has_read` and `DeferredSectorsTest` check what must still be copied.
+
+## Further finds
+
+An independent model tester reproduced each of these on real processes. The first four returned the flipped bit after the intact copy had been overwritten.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| The host and the peer's server reboot, so the peer may be an old copy. | Only a mark counted as proof. But an old copy lacks only writes above its own intact sequence, and the source lists its last writes exactly. | The source reports the sequence above which that list is complete. A peer that reaches it gets only the listed writes. The attach checks this before a write-back can raise the peer's sequence, and the resync checks it again, since the disk can change in between. |
+| The peer opens, and then does not store the attach's record. | Only replicas that had never been kept got a deferral. | The commit defers for the others. |
+| One of three replicas is ejected before the reconciliation. | The other two outvoted it. But a third replica that was filled while the intact one was down is a copy of the damaged one. | Every exclusion defers, whatever remains. |
+| The same, within seconds of that third replica's first resync. | It has checksums, so its intent counted as exact. But that intent holds the whole copy. | Until it is first cleared, it counts as ambiguous beside its source and another replica without checksums. |
+| Two reads of one ambiguous sector wait for a silent peer. | The first requested the write-back. The second then found nothing ambiguous, and returned at once. After a crash of the host and the source, the peer returned the other version. | A read that started on an ambiguous sector is repeated, and so waits for that write-back. |
+
+**Cost.** With three replicas, a forgotten write in flight that reached only the ejected or the new one now reads as `EIO` until it is overwritten or an operator chooses.
+
+**Test.** `test_restarted_peer_that_lacks_no_unlisted_write_keeps_the_intact_copy`, `test_peer_that_opens_but_misses_the_attach_record_keeps_the_intact_copy`,
+`test_third_replica_that_copied_the_damage_does_not_outvote_the_intact_copy` and `test_concurrent_reads_in_an_inherited_intent_wait_for_the_write_back` failed before the fixes.
+`test_old_copy_of_the_peer_gets_the_writes_that_it_lacks` checks what must still be copied.
 
 ## A single copy (a limit)
 
@@ -127,17 +145,31 @@ There, the guest wrote Y while the peer was out, or X became Y. The nodes hold t
 | Remember the checksums of the sectors that were read, instead of a write-back | The host's memory does not survive its next crash, and the order of reads is promised across host crashes. That trades a fault outside the promises for one inside them. |
 | Store a checksum with each write to an unprotected extent, and copy only sectors that have one | Not built. It would tell written sectors from damaged ones after scattered writes, but not in an inherited intent, or on a disk without room for checksums. |
 
-Two overwrites remain. In each, sector S is in an inexact intent and in no list of last writes, replica A holds Y, and B holds X.
+Four overwrites remain. In each, sector S is in an inexact intent and in no list of last writes, replica A holds Y, and B holds X.
 
 | Case | First history | Second history | Why the second needs the overwrite |
 | --- | --- | --- | --- |
 | The guest reads S while B is silent or excluded | X was acknowledged on both, and a bit flipped on A. | A write of Y was in flight at the host's crash, and reached only A. | The read must return Y within 2 s. B must then never return X, even after A and the host are lost, so it gets Y or stays stale for good. |
 | B was stale before the host's crash | The same, and the guest wrote only near S. | The guest wrote Y while B was stale, and it was acknowledged. | B may rejoin only with Y. |
+| The host crashes again before B, which has deferred sectors, has rejoined | X was acknowledged on both, a bit flipped on A, and between the crashes the guest did not read S. | A write of Y was in flight at the first crash and reached only A. Between the crashes the guest read Y. | As in the first row. A read changes no disk, and A's server may have restarted since. |
+| The host and B's server reboot, and B's last write is older than A's list | X was acknowledged on both, and a bit flipped on A. B's disk is an old copy, from after X. | The guest wrote Y, which was acknowledged and has left the list. B's disk is an old copy, from between X and Y. | B may rejoin only with Y. In an inherited intent no list is complete, since format 1 wrote in place without a record. |
 
 Within a row, both disks, the state file and etcd hold the same bytes, since the exact ranges were only in the memory of the crashed host, and format 1 stored nothing that depends on the data.
-One case is only treated like the second row: the host crashes again before a replica with deferred sectors has rejoined. Telling it apart would need a durable list of the sectors that the guest has read.
+The last row also holds if B is no old copy, but lacks the writes in flight, and a checkpoint and a restart of A's server have emptied the list.
+
+An independent model tester looked for a fix of the third row. Each idea narrows it at most, and none was built:
+
+| Idea | What remains |
+| --- | --- |
+| Write back each deferred sector that the guest reads, so that A lists it | A last copy that fails writes must still answer reads, and records nothing. The list holds 8,192 requests, which a busy guest makes in seconds. Beyond them this is the second row. |
+| A's server lists those reads in its memory | The same bound, and nothing after its restart |
+| The host keeps the deferred sectors in its state file | They can take 120 MB for a volume of 500 GB, and a reboot or a takeover loses them. |
+
+So the code is coarser than the table: it also copies after a second crash in which A's server kept running, and could have recorded the few requests in between.
+
+A replica that is rebuilt from the single copy gets its version, with checksums. That is the single copy again: the rebuild cannot wait for a peer that may never return.
 
 So these copies remain, and emit `unverified_data_copied`. A reported mismatch has the same limit. While only one replica is in sync it returns that one's version,
 so an unacknowledged write in it can read as new and later as old.
 
-**Test.** `test_single_copy_serves_and_its_damage_is_exposed_when_the_peer_returns` and `test_resync_of_a_widened_intent_copies_the_missed_writes_and_is_reported`.
+**Test.** `test_single_copy_serves_and_its_damage_is_exposed_when_the_peer_returns`, `test_resync_after_a_second_host_crash_copies_what_the_guest_has_read_and_is_reported` and `test_resync_of_a_widened_intent_copies_the_missed_writes_and_is_reported`.

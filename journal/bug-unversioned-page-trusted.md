@@ -40,6 +40,9 @@ A misdirected page sector whose only marker values are in partly written blocks 
 The first history must serve X, so the second does too. Only the peer differs, and only while it survives: it holds X in one and Y in the other, and both pass their checksums. So a scrub reports a mismatch, but cannot choose.
 A stamp that a conversion adds later certifies whatever the page then holds. It ends the exposure to later reverts, and cannot expose an earlier one.
 
+An independent model tester found no fix for a single copy. Beside a healthy peer, comparing every read as for format 1 would turn the old data into `EIO`. That was not built: it doubles the reads of every volume
+of those formats until its scrub, against a disk that silently reverts two related sectors, which is outside the promised faults.
+
 A page that is reverted alone is different, since the data then fails its checksum. A conversion must not give that outdated checksum a version, or a resync would take it as proof that a stale sector is current.
 
 **Test.** `Format3PageTest` and `UnversionedPageTest` in tests/unit/store/unversioned_page_test.cc.

@@ -60,7 +60,8 @@ Of 11,500 seeds, of which 4,500 forced changes of the count, one failed. It was 
 ## Wrong guesses and limits
 
 - That seed suggested that an attach might also wait for a bad block when a second replica has the write. A scenario for it passes unchanged, so nothing was changed.
-  A merge still takes each write from one source, so a wait may be possible if both holders lack other writes. That is untested.
+  That scenario was too weak: the merge took each write from one source. An independent model tester let one disk silently lose a write while both other holders lacked an earlier one. A flipped bit on the chosen source then lost
+  that sector of the acknowledged write, and a bad block made the attach wait, although the other holder was intact. A copy now lists every holder, and passes each damaged run on to the next (`ThreeReplicaMergeTest`, five of six cases failed before).
 - A takeover still has to fence every in-sync replica, so a third one makes it more likely to wait. Skipping one needs a quorum rule for ejections and reads.
 - The cost in host CPU time and bandwidth was not measured.
 

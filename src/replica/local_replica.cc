@@ -74,7 +74,9 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, IntentLis
   is_block_intent_complete_ = is_new || store.GetIntentRanges(id).empty();
   if (is_block_intent_complete_) metadata_.set_has_versioned_intent(true);
   if (!is_block_intent_complete_) {
-    const ReplayedWrites replayed = store.GetReplayedWrites(id).value_or(ReplayedWrites());
+    const ReplayedWrites replayed =
+        store.GetReplayedWrites(id).value_or(ReplayedWrites{mount_write_sequence_});
+    last_writes_base_sequence_ = replayed.base_sequence;
     for (const ReplayedWrites::Write& write : replayed.writes) AddIntent(write.range, /*sequence=*/0);
   }
   metadata_.set_revoked_generation(
@@ -223,6 +225,7 @@ void LocalReplica::ReportIntent(pb::OpenReply& reply) {
   RangeSet last_ranges;
   for (const auto& [range, sequence] : *last_writes_) last_ranges.Add(range);
   *reply.mutable_last_write_ranges() = EncodeRanges(last_ranges.GetRuns());
+  if (metadata_.has_versioned_intent()) reply.set_last_writes_base_sequence(last_writes_base_sequence_);
 }
 
 pb::OpenReply LocalReplica::MakeOpenReply() {
@@ -342,7 +345,12 @@ void LocalReplica::RecordWrite(ByteRange range, uint64_t sequence) {
 
 void LocalReplica::AddIntent(ByteRange range, uint64_t sequence) {
   if (last_writes_) {
-    if (last_writes_->size() == kMaxLastWriteCount) last_writes_->pop_front();
+    if (last_writes_->size() == kMaxLastWriteCount) {
+      // A replayed write is listed with sequence 0.
+      last_writes_base_sequence_ =
+          std::max({last_writes_base_sequence_, last_writes_->front().second, mount_write_sequence_});
+      last_writes_->pop_front();
+    }
     last_writes_->emplace_back(range, sequence);
   }
   const uint64_t start = std::min(AlignUp(range.offset, kBlockSize), range.end());

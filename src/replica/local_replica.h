@@ -154,6 +154,7 @@ class LocalReplica {
   bool is_block_intent_complete_ = false;
   // Only for a replica with unprotected data: its last writes and their sequences, oldest first.
   std::optional<std::deque<std::pair<ByteRange, uint64_t>>> last_writes_;
+  uint64_t last_writes_base_sequence_ = 0;  // See OpenReply.
 };
 
 }  // namespace sidewinder

@@ -12,8 +12,8 @@ namespace sidewinder {
 class ReadComparison {
  public:
   // `capture` has the writes in which the replies may differ.
-  ReadComparison(ByteRange range, std::shared_ptr<WriteCapture> capture)
-      : range_(range), capture_(std::move(capture)) {}
+  ReadComparison(ByteRange range, std::shared_ptr<WriteCapture> capture, bool was_ambiguous)
+      : range_(range), capture_(std::move(capture)), was_ambiguous_(was_ambiguous) {}
 
   // The replicas may differ in `range` through a write that was never acknowledged.
   void IgnoreRange(ByteRange range) { ignored_ranges_.Add(range); }
@@ -22,6 +22,8 @@ class ReadComparison {
   void AddReply(ReplicaMask mask, const Buffer& data);
 
   ByteRange range() const { return range_; }
+  // True if the range had an ambiguous or deferred sector when the read started.
+  bool was_ambiguous() const { return was_ambiguous_; }
   ReplicaMask outstanding_mask() const { return outstanding_mask_; }
   bool IsComplete() const { return outstanding_mask_ == 0; }
   // Returns the replicas whose data GetDifferentRanges accounts for.
@@ -33,6 +35,7 @@ class ReadComparison {
  private:
   const ByteRange range_;
   const std::shared_ptr<WriteCapture> capture_;
+  const bool was_ambiguous_;
   Buffer first_data_;
   ReplicaMask outstanding_mask_ = 0;
   ReplicaMask compared_mask_ = 0;

@@ -181,10 +181,11 @@ bool ReadPath::StartComparison(uint64_t read_id, PendingRead& read, Replica& fir
   const ByteRange range = read.header.range();
   if (!read.awaits_failed_writes || read.comparison ||
       (context_.replicas.GetMask(lacks_checksums) == 0 && !context_.divergence.HasMismatchIn(range) &&
-       !context_.divergence.HasAmbiguousSectorIn(range) && !context_.divergence.HasDeferredSectors()))
+       !context_.divergence.HasAmbiguousSectorIn(range) && !context_.divergence.HasDeferredSectorIn(range)))
     return false;
-  read.comparison =
-      std::make_shared<ReadComparison>(range, write_path_.StartCapture(range, kAllReplicasMask));
+  read.comparison = std::make_shared<ReadComparison>(
+      range, write_path_.StartCapture(range, kAllReplicasMask),
+      context_.divergence.HasAmbiguousSectorIn(range) || context_.divergence.HasDeferredSectorIn(range));
   for (const ByteRange run : context_.divergence.GetUnreconciledRuns(range))
     read.comparison->IgnoreRange(run);
   SendAttempt(read_id, read, first_replica);
@@ -229,7 +230,9 @@ void ReadPath::FinishComparison(uint64_t read_id) {
     // The silent replica may hold an unacknowledged write, so this data needs a write-back.
     const bool is_compared = (context_.replicas.GetRequiredMask() & ~read.comparison->GetComparedMask()) == 0;
     const bool has_deferred_write_back = context_.divergence.EndDeferral(range);
-    if ((!is_compared && context_.divergence.AllowWriteBack(range)) || has_deferred_write_back)
+    // If a concurrent read has requested that write-back, the repeated read waits for it.
+    if ((!is_compared && (context_.divergence.AllowWriteBack(range) || read.comparison->was_ambiguous())) ||
+        has_deferred_write_back)
       return Read(range, read.arrival_time, std::move(read.callback));
     return read.callback(std::move(read.data));
   }

@@ -1,7 +1,9 @@
 #include "mirror/membership/recent_write_merger.h"
 
+#include <map>
 #include <set>
 
+#include "absl/algorithm/container.h"
 #include "base/coverage.h"
 #include "fmt/format.h"
 #include "mirror/detection/timing.h"
@@ -46,6 +48,11 @@ uint64_t GetIntactSequence(const Replica& replica, uint64_t complete_sequence) {
   const pb::OpenReply& reply = replica.open_state.reply();
   const bool has_gap = reply.has_intact_write_sequence() && !IsMountVerified(replica);
   return std::max(has_gap ? reply.intact_write_sequence() : reply.last_write_sequence(), complete_sequence);
+}
+
+uint64_t GetProvenSequence(const Replica& replica) {
+  const bool is_verified = IsMountVerified(replica) || replica.open_state.reply().has_server_mark();
+  return is_verified ? UINT64_MAX : GetIntactSequence(replica, /*complete_sequence=*/0);
 }
 
 RecentWriteMerger::RecentWriteMerger(MirrorContext& context, ReplicaMask candidate_mask,
@@ -94,7 +101,7 @@ void RecentWriteMerger::ReadOverwrittenZeroes(std::vector<Copy>& writes, size_t 
     // The stable sort keeps it after the discard, so it takes precedence.
     if (discard.is_zero && offset < end_offset)
       writes.push_back(
-          {discard.source_id, {offset, end_offset - offset}, discard.sequence, /*is_zero=*/false});
+          {discard.source_ids, {offset, end_offset - offset}, discard.sequence, /*is_zero=*/false});
   }
 }
 
@@ -108,6 +115,7 @@ void RecentWriteMerger::PlanCopies(const Replica& target, uint64_t complete_sequ
     if (write.sequence() < candidate.intact_sequence) stored_sequences.insert(write.sequence());
   }
   std::vector<Copy> writes;
+  std::map<std::tuple<uint64_t, uint64_t, uint64_t>, std::vector<ReplicaId>> holder_ids;
   for (const Replica* source : context_.replicas.Select(candidate_mask_)) {
     const size_t first_index = writes.size();
     for (const auto& write : source->open_state.reply().replayed_writes().writes()) {
@@ -115,14 +123,16 @@ void RecentWriteMerger::PlanCopies(const Replica& target, uint64_t complete_sequ
       // The target may hold a later write than any other, without listing it.
       if (write.sequence() > std::max(own_writes.base_sequence(), complete_sequence) &&
           (source == &target || !stored_sequences.contains(write.sequence()))) {
-        writes.push_back({source->id(), range, write.sequence(), write.is_zero()});
+        writes.push_back({{source->id()}, range, write.sequence(), write.is_zero()});
+        if (source != &target)
+          holder_ids[{write.sequence(), range.offset, range.length}].push_back(source->id());
       } else if (source != &target && !write.is_zero()) {
         ReadOverwrittenZeroes(writes, first_index, range);
       }
     }
   }
   std::ranges::stable_sort(writes, {}, [&](const Copy& write) {
-    return std::pair(write.sequence, write.source_id == target.id());
+    return std::pair(write.sequence, write.source_ids.front() == target.id());
   });
   std::ranges::reverse(writes);
   RangeSet overwritten_ranges;
@@ -130,7 +140,10 @@ void RecentWriteMerger::PlanCopies(const Replica& target, uint64_t complete_sequ
     RangeSet latest_ranges({&write.range, 1});
     for (const ByteRange run : overwritten_ranges.GetRuns(write.range)) latest_ranges.Remove(run);
     overwritten_ranges.Add(write.range);
-    if (write.source_id == target.id()) continue;
+    if (write.source_ids.front() == target.id()) continue;
+    for (const ReplicaId holder_id : holder_ids[{write.sequence, write.range.offset, write.range.length}]) {
+      if (std::ranges::count(write.source_ids, holder_id) == 0) write.source_ids.push_back(holder_id);
+    }
     for (const ByteRange run : latest_ranges.GetRuns()) {
       write.range = run;
       candidate.copies.push_back(write);
@@ -262,23 +275,29 @@ void RecentWriteMerger::RecordRead(int slot_index, const absl::Status& status) {
 bool RecentWriteMerger::StartCopies(const Replica& target) {
   Candidate& candidate = candidates_[target.slot_index];
   if (candidate.copies.empty() && candidate.outstanding_count == 0) return true;
-  const auto is_source_open = [this](const Copy& copy) {
-    const Replica* source = context_.replicas.Find(copy.source_id);
-    return source != nullptr && source->IsUsable();
-  };
   const bool can_copy = !target.is_failing_writes() &&
-                        (candidate.outstanding_count > 0 || is_source_open(candidate.copies.front()));
+                        (candidate.outstanding_count > 0 || SelectSource(candidate.copies.front()));
   if (candidate.required_count == 0 &&
       (!can_copy || context_.clock.CheckDeadline(start_time_ + kHealthyLatency)))
     return true;
   while (!target.is_failing_writes() && !candidate.copies.empty() &&
-         candidate.outstanding_count < kMaxOutstandingMergeCount &&
-         is_source_open(candidate.copies.front()) && context_.clock.CheckDeadline(retry_time_)) {
+         candidate.outstanding_count < kMaxOutstandingMergeCount && SelectSource(candidate.copies.front()) &&
+         context_.clock.CheckDeadline(retry_time_)) {
     const Copy copy = candidate.copies.front();
     candidate.copies.pop_front();
     StartCopy(target.slot_index, copy);
   }
   return false;
+}
+
+bool RecentWriteMerger::SelectSource(Copy& copy) const {
+  const auto get_rank = [this](ReplicaId source_id) {
+    const Replica* source = context_.replicas.Find(source_id);
+    const bool is_open = source != nullptr && source->IsUsable();
+    return std::pair(!is_open, is_open && source->link.IsStalled());
+  };
+  absl::c_rotate(copy.source_ids, std::ranges::min_element(copy.source_ids, {}, get_rank));
+  return !get_rank(copy.source_ids.front()).first;
 }
 
 void RecentWriteMerger::StartCopy(int slot_index, const Copy& copy) {
@@ -287,24 +306,41 @@ void RecentWriteMerger::StartCopy(int slot_index, const Copy& copy) {
   const ByteRange range{copy.range.offset,
                         std::min(copy.range.length, copy.is_zero ? kMaxZeroLength : kMaxDataLength)};
   if (copy.is_zero) return WriteRun(slot_index, copy, range, {});
-  Replica& source = *context_.replicas.Find(copy.source_id);
+  Replica& source = *context_.replicas.Find(copy.source_ids.front());
   ReadAroundDamage(
       source, range, FailedWrites::kReject,
       scope_.Bind([=, this, source_index = source.slot_index](const absl::StatusOr<PartialData>& content) {
-        const absl::Status status =
-            content.ok() && content->may_damage_be_temporary
-                ? absl::InternalError(
-                      fmt::format("a block is unreadable in offset={} length={}", range.offset, range.length))
-                : content.status();
-        RecordRead(source_index, status);
-        if (!status.ok()) return FinishCopy(slot_index, copy, range.end(), status);
-        RangeSet readable_ranges({&range, 1});
-        readable_ranges.Remove(content->damaged_ranges);
-        if (readable_ranges.IsEmpty()) return FinishCopy(slot_index, copy, range.end(), absl::OkStatus());
-        const ByteRange run = readable_ranges.GetRuns().front();
-        WriteRun(slot_index, copy, run, content->data.Slice(run.offset - range.offset, run.length));
+        HandleSourceData(slot_index, source_index, copy, range, content);
       }),
       /*is_background=*/false);
+}
+
+void RecentWriteMerger::HandleSourceData(int slot_index, int source_index, const Copy& copy, ByteRange range,
+                                         const absl::StatusOr<PartialData>& content) {
+  const absl::Status status =
+      content.ok() && content->may_damage_be_temporary
+          ? absl::InternalError(
+                fmt::format("a block is unreadable in offset={} length={}", range.offset, range.length))
+          : content.status();
+  RecordRead(source_index, status);
+  Copy next_copy = copy;
+  absl::c_rotate(next_copy.source_ids, next_copy.source_ids.begin() + 1);
+  const bool has_other_source = copy.source_ids.size() > 1;
+  if (!content.ok() || (!status.ok() && !has_other_source))
+    return FinishCopy(slot_index, next_copy, range.end(), status);
+  RangeSet readable_ranges({&range, 1});
+  readable_ranges.Remove(content->damaged_ranges);
+  const ByteRange run =
+      readable_ranges.IsEmpty() ? ByteRange{range.end(), 0} : readable_ranges.GetRuns().front();
+  if (has_other_source && run.offset > range.offset) {
+    next_copy.range = {range.offset, run.offset - range.offset};
+    if (status.ok()) next_copy.source_ids.pop_back();  // Its damage is permanent.
+    Candidate& candidate = candidates_[slot_index];
+    if (copy.sequence > candidate.intact_sequence) ++candidate.required_count;
+    candidate.copies.push_back(std::move(next_copy));
+  }
+  if (run.length == 0) return FinishCopy(slot_index, copy, range.end(), absl::OkStatus());
+  WriteRun(slot_index, copy, run, content->data.Slice(run.offset - range.offset, run.length));
 }
 
 void RecentWriteMerger::WriteRun(int slot_index, const Copy& copy, ByteRange run, const Buffer& data) {

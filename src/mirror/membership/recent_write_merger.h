@@ -17,6 +17,9 @@ bool IsMountVerified(const Replica& replica);
 // have been acknowledged and then damaged. Later writes do not make up for it. The result is at least
 // `complete_sequence`, the complete_write_sequence of the highest record.
 uint64_t GetIntactSequence(const Replica& replica, uint64_t complete_sequence);
+// Returns the sequence up to which the replica's disk, even if it is an old copy, has every write that it has
+// acknowledged. That is UINT64_MAX if a mark has verified its mount.
+uint64_t GetProvenSequence(const Replica& replica);
 
 // Gives each remounted replica that an attach keeps the latest writes of the other candidates' journals.
 //
@@ -44,7 +47,7 @@ class RecentWriteMerger {
 
  private:
   struct Copy {
-    ReplicaId source_id;
+    std::vector<ReplicaId> source_ids;  // Each lists the write. The first one is read next.
     ByteRange range;
     uint64_t sequence;
     bool is_zero;
@@ -74,7 +77,13 @@ class RecentWriteMerger {
   void PollDeviceRead(Replica& replica);
   // Returns true once `target` needs no further copy.
   bool StartCopies(const Replica& target);
+  // Moves an open source of `copy` to the front, if possible one that is not stalled. Returns false if none
+  // is open.
+  bool SelectSource(Copy& copy) const;
   void StartCopy(int slot_index, const Copy& copy);
+  // Writes the first readable run of `range`, and passes the damage before it on to the next source.
+  void HandleSourceData(int slot_index, int source_index, const Copy& copy, ByteRange range,
+                        const absl::StatusOr<PartialData>& content);
   void WriteRun(int slot_index, const Copy& copy, ByteRange run, const Buffer& data);
   // Queues the part of `copy` from `end_offset` on, or all of it if `status` requires a retry.
   void FinishCopy(int slot_index, Copy copy, uint64_t end_offset, const absl::Status& status);

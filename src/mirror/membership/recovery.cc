@@ -349,8 +349,8 @@ void Recovery::DecideInSyncSet() {
   context_.GrowVolume(highest_record.size_bytes());
   membership_.AdoptMembers(decision.member_mask);
   if (IsFromOwner(highest_record))
-    current_mask_ =
-        context_.replicas.GetRecordMask(highest_record) & decision.member_mask & ~unverifiable_mask_;
+    SelectDeferringMembers(context_.replicas.GetRecordMask(highest_record) & decision.member_mask &
+                           ~decision.suspect_mask);
   for (Replica* replica : context_.replicas.Select(kept_mask_))
     replica->RecordMark(replica->open_state.GetOpenMark());
   for (const Replica* replica : context_.replicas.Select(unverifiable_mask_)) {
@@ -364,6 +364,28 @@ void Recovery::DecideInSyncSet() {
     ReportMissingMarks(*context_.replicas.Select(candidate_mask).front());
   if (first_fence_time_) context_.attach.SetLag(context_.clock.GetTime() - *first_fence_time_);
   InitializeDataPath();
+}
+
+void Recovery::SelectDeferringMembers(ReplicaMask member_mask) {
+  for (const Replica* source : context_.replicas.Select(witness_record_ ? 0 : kept_mask_)) {
+    const pb::OpenReply& reply = source->open_state.reply();
+    if (!reply.has_last_write_ranges()) continue;
+    unlisted_sequence_ =
+        std::max(unlisted_sequence_,
+                 reply.has_last_writes_base_sequence() ? reply.last_writes_base_sequence() : UINT64_MAX);
+  }
+  // A write-back of this attach would raise a member's sequence, so its resync cannot check that alone.
+  deferring_mask_ = member_mask;
+  for (const Replica* member : context_.replicas.Select(member_mask & unverifiable_mask_)) {
+    if (GetProvenSequence(*member) < unlisted_sequence_) deferring_mask_ &= ~member->mask();
+  }
+}
+
+void Recovery::DeferIntent(ReplicaMask mask) {
+  // An empty set still defers the member's own intent, if that is widened.
+  const SectorSet& deferred_sectors = ambiguous_intent_.IsEmpty() ? ambiguous_intent_ : intent_;
+  for (Replica* member : context_.replicas.Select(mask & deferring_mask_ & ~kept_mask_))
+    member->difference.DeferSectors(deferred_sectors, unlisted_sequence_);
 }
 
 void Recovery::ReportMissingMarks(const Replica& replica) {
@@ -400,28 +422,32 @@ void Recovery::InitializeDataPath() {
   initial_write_sequence_ = context_.writes.last_sequence();
 }
 
+bool Recovery::HasUnverifiedCopies(const Replica& replica) const {
+  const ReplicaMask unprotected_mask =
+      context_.replicas.GetMask([](const Replica& peer) { return peer.open_state.MayLackChecksums(); });
+  return replica.open_state.reply().intent_base_marks().empty() && (unprotected_mask & replica.mask()) == 0 &&
+         (unprotected_mask & kept_mask_) != 0 && std::popcount(unprotected_mask) > 1;
+}
+
 void Recovery::LoadIntentBitmaps() {
   const ReplicaSet& replicas = context_.replicas;
   for (Replica* replica : replicas.Select(kept_mask_ & ~replicas.GetMask(&Replica::IsDifferenceKnown))) {
     SectorSet intent = replica->difference.AdoptAsSource();
-    intent_.Add(intent);
+    const bool has_unverified_copies = HasUnverifiedCopies(*replica);
+    if (!has_unverified_copies) intent_.Add(intent);
     for (const ByteRange run :
          context_.divergence.FindUnwrittenMismatch(replica->open_state.reply()).GetRuns())
       intent.Remove(run);
     const pb::OpenReply& reply = replica->open_state.reply();
     const auto last_writes = DecodeRanges(reply.last_write_ranges());
-    (reply.has_last_write_ranges() ? ambiguous_intent_ : unreconciled_intent_).Add(intent);
+    (reply.has_last_write_ranges() || has_unverified_copies ? ambiguous_intent_ : unreconciled_intent_)
+        .Add(intent);
     for (const ByteRange range : last_writes.value_or(std::vector<ByteRange>()))
       unreconciled_intent_.Add(range);
-    if (!intent_.GetBlocks().IsEmpty()) context_.writes.RecordIntent();
+    if (!intent_.GetBlocks().IsEmpty() || has_unverified_copies) context_.writes.RecordIntent();
     if (std::popcount(replicas.GetMask(&Replica::IsDifferenceKnown)) > 1)
       context_.divergence.AddIntent(unreconciled_intent_, ambiguous_intent_);
-    if (!replica->open_state.MayLackChecksums()) continue;
-    // An empty set still defers the member's own intent, if that is widened.
-    const SectorSet& deferred_sectors = ambiguous_intent_.IsEmpty() ? ambiguous_intent_ : intent_;
-    for (Replica* member :
-         replicas.Select(current_mask_ & ~kept_mask_ & ~replicas.GetMask(&Replica::IsDifferenceKnown)))
-      member->difference.DeferSectors(deferred_sectors, /*needs_verified_mount=*/!witness_record_);
+    if (replica->open_state.MayLackChecksums()) DeferIntent(~replicas.GetMask(&Replica::IsDifferenceKnown));
   }
 }
 
@@ -524,6 +550,8 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
 }
 
 void Recovery::CommitInSyncSet() {
+  // These were kept at first, and then did not store the record.
+  if (!ambiguous_intent_.IsEmpty()) DeferIntent(context_.replicas.GetMask(&Replica::IsDifferenceKnown));
   for (Replica* replica : context_.replicas.Select(~kept_mask_)) {
     const bool is_deferred = replica->difference.deferred_sectors() && !ambiguous_intent_.IsEmpty();
     replica->difference.ExcludeAtAttach(is_deferred ? unreconciled_intent_ : intent_);

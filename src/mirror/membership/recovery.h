@@ -81,10 +81,17 @@ class Recovery {
   bool PrepareInSyncSet(std::optional<MonotonicTime> arrival_time);
   // True if `replica` must answer its outstanding writes before a record may name it.
   bool NeedsLaterMark(const Replica& replica) const;
-  // Prepares the write sequence and the resync of every replica, so that guest requests can start.
+  // Selects those of `member_mask` whose resync need not copy ambiguous sectors.
+  void SelectDeferringMembers(ReplicaMask member_mask);
+  // Defers the ambiguous sectors on those replicas of `mask` that are not kept.
+  void DeferIntent(ReplicaMask mask);
   // Emits an event if nothing but the controller's mark vouches for the only candidate `replica`.
   void ReportMissingMarks(const Replica& replica);
+  // Prepares the write sequence and the resync of every replica, so that guest requests can start.
   void InitializeDataPath();
+  // True if the intent of `replica` still has its first resync, from a kept source without checksums. That
+  // source's intent has every acknowledged write, and the rest could spread its damage to a third replica.
+  bool HasUnverifiedCopies(const Replica& replica) const;
   // Makes the kept replicas readable.
   void LoadIntentBitmaps();
   void CommitInSyncSet();
@@ -102,13 +109,15 @@ class Recovery {
   std::optional<pb::MembershipRecord> witness_record_;  // The last committed record, if it is known.
   ReplicaMask kept_mask_ = 0;                           // Non-zero once decided.
   ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
-  ReplicaMask current_mask_ = 0;                   // Members that have received every acknowledged write.
-  ReplicaMask unresponsive_mask_ = 0;              // Dropped for not storing the record.
-  std::optional<MonotonicTime> first_fence_time_;  // Since when there are candidates.
-  SectorSet intent_;                               // Of every replica that has been kept.
-  SectorSet unreconciled_intent_;   // The same without a known mismatch, which a resync must still compare.
-  SectorSet ambiguous_intent_;      // Replaces that for a widened intent; see VolumeDivergence.
-  uint64_t complete_sequence_ = 0;  // Of the highest record.
+  ReplicaMask deferring_mask_ = 0;                      // Members whose resync may skip `ambiguous_intent_`.
+  ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
+  std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
+  SectorSet intent_;                                    // Of every replica that has been kept.
+  SectorSet unreconciled_intent_;  // The same without a known mismatch, which a resync must still compare.
+  SectorSet ambiguous_intent_;     // Replaces that for a widened intent; see VolumeDivergence.
+  // After the loss of the marks: the kept replicas list each later write exactly. Otherwise 0.
+  uint64_t unlisted_sequence_ = 0;
+  uint64_t complete_sequence_ = 0;       // Of the highest record.
   uint64_t initial_write_sequence_ = 0;  // Precedes this mirror's first write.
   std::optional<RecentWriteMerger> merger_;
   EjectionEvidence evidence_;

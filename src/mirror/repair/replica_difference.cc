@@ -49,10 +49,10 @@ bool ReplicaDifference::AreIntentBitmapsValid(const OpenState& target) const {
                                           : IsMarkCovered(*intent_base_mark_, target.mount_history());
 }
 
-void ReplicaDifference::DeferSectors(const SectorSet& sectors, bool needs_verified_mount) {
+void ReplicaDifference::DeferSectors(const SectorSet& sectors, uint64_t required_sequence) {
   if (!deferred_sectors_) deferred_sectors_.emplace();
   deferred_sectors_->Add(sectors);
-  needs_verified_mount_ |= needs_verified_mount;
+  required_sequence_ = std::max(required_sequence_, required_sequence);
 }
 
 std::vector<ByteRange> ReplicaDifference::TakeDeferredRuns(ByteRange range) {
@@ -69,14 +69,14 @@ void ReplicaDifference::AddMissedSectors(const SectorSet& sectors) {
 }
 
 SectorSet ReplicaDifference::TakeResyncIntent(const OpenState& target, ByteRange volume_range,
-                                              bool is_mount_verified) {
+                                              uint64_t proven_sequence) {
   SectorSet intent = std::exchange(source_intent_, {});
   if (!is_known_ && !AreIntentBitmapsValid(target)) {
     CountRareBranch("mirror.full_comparison");
     intent.Add(volume_range);
     deferred_sectors_.reset();
   }
-  if (std::exchange(needs_verified_mount_, false) && !is_mount_verified && deferred_sectors_)
+  if (proven_sequence < std::exchange(required_sequence_, 0) && deferred_sectors_)
     intent.Add(*TakeDeferredSectors());
   const auto last_writes = DecodeRanges(target.reply().last_write_ranges());
   if (!is_known_ && deferred_sectors_ && target.reply().has_last_write_ranges() && last_writes.ok()) {
@@ -89,8 +89,8 @@ SectorSet ReplicaDifference::TakeResyncIntent(const OpenState& target, ByteRange
 }
 
 void ReplicaDifference::StartResync(const OpenState& target, ByteRange volume_range,
-                                    uint64_t last_write_sequence, bool is_mount_verified) {
-  SectorSet intent = TakeResyncIntent(target, volume_range, is_mount_verified);
+                                    uint64_t last_write_sequence, uint64_t proven_sequence) {
+  SectorSet intent = TakeResyncIntent(target, volume_range, proven_sequence);
   BlockSet blocks = intent.GetBlocks();
   const BlockSet resynced_blocks = FindResyncedBlocks(target, std::exchange(source_trackers_, {}));
   if (!resynced_blocks.IsEmpty()) {

@@ -69,8 +69,9 @@ class ReplicaDifference {
 
   // Deferred sectors.
 
-  // With `needs_verified_mount`, they are copied after all unless the replica proves that it is no old copy.
-  void DeferSectors(const SectorSet& sectors, bool needs_verified_mount);
+  // They are copied after all if the `proven_sequence` of the next resync is below `required_sequence`, since
+  // the replica may then be an old copy that lacks a write to them.
+  void DeferSectors(const SectorSet& sectors, uint64_t required_sequence);
   // Ends the deferral in `range`, and returns the runs that it had.
   std::vector<ByteRange> TakeDeferredRuns(ByteRange range);
   std::optional<SectorSet> TakeDeferredSectors() { return std::exchange(deferred_sectors_, std::nullopt); }
@@ -81,7 +82,7 @@ class ReplicaDifference {
 
   // Makes the difference known. The replica must receive every write after `last_write_sequence`.
   void StartResync(const OpenState& target, ByteRange volume_range, uint64_t last_write_sequence,
-                   bool is_mount_verified = false);
+                   uint64_t proven_sequence = 0);
   void AddTrailingWrite() { ++trailing_write_count_; }
   void RemoveTrailingWrite();
   void AddDirtyRange(ByteRange range);
@@ -113,7 +114,7 @@ class ReplicaDifference {
  private:
   bool AreIntentBitmapsValid(const OpenState& target) const;
   // Returns what the evidence from the attach requires the resync to compare or copy.
-  SectorSet TakeResyncIntent(const OpenState& target, ByteRange volume_range, bool is_mount_verified);
+  SectorSet TakeResyncIntent(const OpenState& target, ByteRange volume_range, uint64_t proven_sequence);
 
   const uint64_t creation_sequence_;
   bool is_known_ = false;
@@ -126,7 +127,7 @@ class ReplicaDifference {
   BlockSet disputed_blocks_;
   BlockSet discarded_blocks_;
   std::optional<SectorSet> deferred_sectors_;
-  bool needs_verified_mount_ = false;
+  uint64_t required_sequence_ = 0;  // See DeferSectors.
   uint64_t last_missed_sequence_ = 0;
   uint64_t trailing_write_count_ = 0;
   uint64_t copied_bytes_ = 0;

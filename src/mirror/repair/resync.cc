@@ -30,8 +30,7 @@ Resync::Resync(MirrorContext& context, WritePath& write_path, Membership& member
   const bool uses_intent =
       !target_.difference.is_known() || !target_.difference.unverified_blocks().IsEmpty();
   target_.difference.StartResync(target_.open_state, context_.GetVolumeRange(),
-                                 context_.writes.last_sequence(),
-                                 IsMountVerified(target_) || target_.open_state.reply().has_server_mark());
+                                 context_.writes.last_sequence(), GetProvenSequence(target_));
   if (uses_intent && !target_.difference.deferred_sectors() && target_.open_state.reply().was_in_sync() &&
       context_.replicas.GetMask(IsAmbiguousSource) != 0)
     context_.divergence.ReportUnverifiedCopy(&target_);

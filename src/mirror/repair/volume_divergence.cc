@@ -58,7 +58,11 @@ bool VolumeDivergence::AllowWriteBack(ByteRange range) {
   return true;
 }
 
-bool VolumeDivergence::HasDeferredSectors() const { return context_.replicas.GetMask(HasDeferral) != 0; }
+bool VolumeDivergence::HasDeferredSectorIn(ByteRange range) const {
+  return context_.replicas.GetMask([range](const Replica& replica) {
+    return HasDeferral(replica) && !replica.difference.deferred_sectors()->GetRuns(range).empty();
+  }) != 0;
+}
 
 bool VolumeDivergence::EndDeferral(ByteRange range) {
   bool needs_write_back = false;
@@ -138,17 +142,18 @@ void VolumeDivergence::RecordFailedWrite(ByteRange range) {
 
 void VolumeDivergence::HandleExclusion(Replica& excluded_replica, bool was_required) {
   const ReplicaMask required_mask = context_.replicas.GetRequiredMask();
-  if (was_required) {
-    ReplicaDifference& difference = excluded_replica.difference;
-    // Two remaining replicas are compared with each other instead, and outvote the excluded one.
-    if (std::has_single_bit(required_mask) && difference.is_known() && !ambiguous_sectors_.IsEmpty())
-      difference.DeferSectors(ambiguous_sectors_, /*needs_verified_mount=*/false);
-    const bool is_exact = std::has_single_bit(required_mask) && difference.deferred_sectors();
-    if (is_exact) difference.AddMissedSectors(unreconciled_sectors_);
-    // A resync target may have copied the excluded replica's version of an unreconciled block.
-    for (Replica* replica :
-         context_.replicas.Select(~required_mask & ~(is_exact ? excluded_replica.mask() : 0)))
-      replica->difference.AddUnverifiedBlocks(unreconciled_blocks_);
+  for (Replica* replica : context_.replicas.Select(was_required ? ~required_mask : 0)) {
+    ReplicaDifference& difference = replica->difference;
+    // Two remaining replicas that agree prove nothing, since one may be a copy of the other.
+    const bool starts_deferral =
+        replica == &excluded_replica && difference.is_known() && !ambiguous_sectors_.IsEmpty();
+    if (starts_deferral || (difference.deferred_sectors() && replica->role() == ReplicaRole::kStale)) {
+      difference.DeferSectors(ambiguous_sectors_, /*required_sequence=*/0);
+      difference.AddMissedSectors(unreconciled_sectors_);
+    } else {
+      // A resync target may have copied the excluded replica's version of an unreconciled block.
+      difference.AddUnverifiedBlocks(unreconciled_blocks_);
+    }
   }
   if (std::popcount(required_mask) >= 2) return;
   unreconciled_blocks_.Clear();

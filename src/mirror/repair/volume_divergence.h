@@ -9,7 +9,7 @@ namespace sidewinder {
 //
 // A sector is *ambiguous* if it has no checksum and only a widened intent names it. A difference there may be
 // damage, so no version is chosen: its block becomes *disputed*, and waits for an overwrite or an operator.
-// While one of two replicas is out of sync, its ReplicaDifference holds those sectors as deferred ones.
+// While a replica is out of sync, its ReplicaDifference holds those sectors as deferred ones.
 class VolumeDivergence {
  public:
   explicit VolumeDivergence(MirrorContext& context) : context_(context) {}
@@ -45,7 +45,7 @@ class VolumeDivergence {
   // The guest is about to get `range` from the in-sync replicas, so each other replica must get that version
   // of its deferred sectors. Returns true if that needs a write-back first.
   bool EndDeferral(ByteRange range);
-  bool HasDeferredSectors() const;
+  bool HasDeferredSectorIn(ByteRange range) const;
   // Call it when `replica` has become in sync.
   void HandleRejoin(Replica& replica);
   // Emits the event for an overwrite of ambiguous sectors, by the resync of `target` or by a write-back.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 from contextlib import suppress
 
@@ -160,9 +161,9 @@ def test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica(volume_with_
         check_promise(read_sector() == DATA[512:1024], "a later read returned the other version")
 
 
-def widen_intent(client):
+def widen_intent(client, write_count=SCATTERED_WRITE_COUNT):
     """Discards one sector in each of more regions than an intent lists exactly."""
-    for index in range(SCATTERED_WRITE_COUNT):
+    for index in range(write_count):
         client.aio_trim(512, MIB + index * 32 * KIB, lambda error: 1)
         while client.aio_in_flight() >= 256:
             client.poll(-1)
@@ -240,6 +241,20 @@ def test_resync_of_a_replica_that_missed_the_attach_copies_what_the_guest_has_re
         check_promise(client.pread(512, 0) == b"n" * 512, "the resync skipped a missed write")
 
 
+def test_resync_after_a_second_host_crash_copies_what_the_guest_has_read_and_is_reported(volume):
+    cluster, uri = volume
+    attach_widened_intent_without_server1(cluster, uri)
+    with connect_nbd(uri, timeout=30) as client:
+        first_data = client.pread(512, 512)
+        cluster.run("cluster", "kill", "host0", "server0")
+    cluster.run("cluster", "start", "server0", "host0")
+    rejoin_server1(cluster)
+    wait_for_copy_event(cluster)
+    cluster.run("cluster", "kill", "server0")
+    with connect_nbd(uri, timeout=30) as client:
+        check_promise(client.pread(512, 512) == first_data, "a later read returned the other version")
+
+
 def test_ejection_before_the_reconciliation_keeps_the_intact_copy(volume_with_inherited_intent):
     cluster, uri = volume_with_inherited_intent
     cluster.run("fault", "freeze", "server1", "--ops", "reads")  # Prevents the comparison.
@@ -250,6 +265,105 @@ def test_ejection_before_the_reconciliation_keeps_the_intact_copy(volume_with_in
         client.pwrite(DATA[1024:1536], 1024)
     rejoin_server1(cluster)
     check_intact_copy_remains(cluster, uri)
+
+
+def lose_marks_of_host_and_server1(cluster):
+    cluster.run("cluster", "power-loss", "host0")
+    cluster.run("cluster", "kill", "server1")
+    shutil.rmtree(cluster.directory / "server1/run")
+
+
+def test_restarted_peer_that_lacks_no_unlisted_write_keeps_the_intact_copy(volume):
+    """The marks of the host and of server1 are lost, so only the write sequence vouches for its disk."""
+    cluster, uri = volume
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        widen_intent(client)
+        lose_marks_of_host_and_server1(cluster)
+    cluster.run("cluster", "start", "server1", "host0")
+    wait_until(lambda: "replica_rejoined" in cluster.run("events").stdout, "the rejoin", 60)
+    check_intact_copy_remains(cluster, uri)
+
+
+@pytest.mark.parametrize("later_write_count", [0, 9000], ids=["listed", "unlisted"])
+def test_old_copy_of_the_peer_gets_the_writes_that_it_lacks(volume, later_write_count):
+    cluster, uri = volume
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    disk_path = cluster.directory / "server1/data/disk0.img"
+    with connect_nbd(uri, timeout=30) as client:
+        cluster.run("cluster", "pause", "controller0")  # etcd must not learn a later mark of the disk.
+        widen_intent(client)
+        old_copy = disk_path.read_bytes()
+        client.pwrite(b"n" * 512, 128 * KIB)
+        widen_intent(client, later_write_count)
+        lose_marks_of_host_and_server1(cluster)
+    cluster.run("cluster", "kill", "controller0")
+    disk_path.write_bytes(old_copy)
+    cluster.run("cluster", "start", "controller0", "server1", "host0")
+    wait_until(lambda: "replica_rejoined" in cluster.run("events").stdout, "the rejoin", 60)
+    cluster.run("cluster", "kill", "server0")
+    with connect_nbd(uri, timeout=30) as client:
+        check_promise(client.pread(512, 128 * KIB) == b"n" * 512, "the resync skipped a missed write")
+
+
+def test_peer_that_opens_but_misses_the_attach_record_keeps_the_intact_copy(volume_with_inherited_intent):
+    cluster, uri = volume_with_inherited_intent
+    cluster.run("fault", "freeze", "server1", "--ops", "reads")  # Prevents the comparison.
+    cluster.run("cluster", "pause", "server0")  # The attach waits for it.
+    cluster.run("cluster", "start", "host0")
+    time.sleep(1)
+    cluster.run("cluster", "pause", "server1")
+    cluster.run("cluster", "resume", "server0")
+    wait_until(lambda: cluster.get_replica_states("vol0")["server1"] == "stale", "the ejection", 60)
+    cluster.run("cluster", "kill", "server1")
+    rejoin_server1(cluster)
+    check_intact_copy_remains(cluster, uri)
+
+
+def test_third_replica_that_copied_the_damage_does_not_outvote_the_intact_copy(volume):
+    cluster, uri = volume
+    cluster.run("cluster", "add-node", "server")
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    cluster.run("cluster", "kill", "server1")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        cluster.run("volume", "replicas", "vol0", "3")
+        wait_until(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync", "the copy", 60)
+        rejoin_server1(cluster)
+        client.pwrite(DATA[:512], 0)
+        widen_intent(client)
+        cluster.run("cluster", "kill", "host0")
+    cluster.run("fault", "freeze", "server1", "--ops", "reads")  # Prevents the comparison.
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        cluster.run("cluster", "kill", "server1")
+        client.pwrite(DATA[1024:1536], 1024)
+    rejoin_server1(cluster)
+    check_intact_copy_remains(cluster, uri)
+
+
+def test_concurrent_reads_in_an_inherited_intent_wait_for_the_write_back(volume_with_inherited_intent):
+    """The difference may be an unacknowledged write, so no read may undo an earlier one."""
+    cluster, uri = volume_with_inherited_intent
+    cluster.run("fault", "freeze", "server1", "--ops", "reads")  # Prevents the comparison.
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        cluster.run("fault", "freeze", "server1")
+        buffers = [nbd.Buffer(512), nbd.Buffer(512)]
+        cookies = [client.aio_pread(buffer, 512) for buffer in buffers]
+        assert wait_for_request(client, cookies[1], 30)
+        cluster.run("cluster", "kill", "host0", "server0", "server1")
+    cluster.run("cluster", "start", "server1", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        cookie = client.aio_pread(buffers[0], 512)
+        if not wait_for_request(client, cookie, 4):  # server1 was ejected.
+            cluster.run("cluster", "start", "server0")
+            assert wait_for_request(client, cookie, 30)
+    check_promise(buffers[0].to_bytearray() == buffers[1].to_bytearray(),
+                  "a later read returned the other version")
 
 
 def test_unacknowledged_write_in_a_widened_intent_is_reconciled(volume):

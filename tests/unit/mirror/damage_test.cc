@@ -466,6 +466,74 @@ TEST_P(InterruptedMergeTest, DISABLED_BadBlockDelaysNoOtherSector) {
 // With server0, the power loss happens to keep the peer's hung write, so no merge is needed.
 INSTANTIATE_TEST_SUITE_P(Server1, InterruptedMergeTest, testing::Values(1));
 
+// server2 has silently lost an acknowledged write, and both of its peers lack an earlier one.
+class ThreeReplicaMergeTest : public DamageTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr ByteRange kLostRange{kData.end(), 64 * kKiB};
+
+  ThreeReplicaMergeTest() : DamageTest({.server_count = 3, .three_replica_volume_count = 1}) {
+    std::array<ByteRange, 2> hung_ranges;
+    for (const int index : {0, 1}) {
+      world_.servers()[index].SetExtraLatency(0, [&, index](const SimulatedDiskOperation& operation) {
+        if (operation.kind != SimulatedDiskOperation::Kind::kWrite || hung_ranges[index].length > 0)
+          return Duration();
+        hung_ranges[index] = operation.range;
+        return Duration(1h);
+      });
+    }
+    StartWrite();
+    world_.RunFor(2ms);
+    Write(kLostRange);
+    host0_.LosePower();
+    for (const int index : {0, 1, 2}) {
+      SimulatedServer& server = world_.servers()[index];
+      world_.corruption().SetCorruptDisk(MakeDiskSubject(server.name(), 0));
+      server.LosePower();
+      server.ClearFaults();
+      if (index == 2) {
+        FlipBit(server, kLostRange.offset);
+      } else {  // The power loss may have kept the hung write.
+        server.medium(0).WriteBytes(hung_ranges[index].offset,
+                                    std::vector<uint8_t>(hung_ranges[index].length));
+      }
+      server.Start();
+    }
+    world_.RunFor(3s);
+  }
+
+  void ExpectLostWriteAfterAttach() {
+    host0_.Start();
+    ASSERT_TRUE(world_.WaitUntil([&] { return world_.FindOwner(kVolumeId) != nullptr; }));
+    EXPECT_LT(Read(kLostRange), 3s);
+    WaitUntilSettled();
+    EXPECT_THAT(Scrub().unreadable_ranges, testing::IsEmpty());
+    Read(kLostRange);
+  }
+
+  SimulatedServer& holder_ = world_.servers()[GetParam()];
+  SimulatedServer& other_holder_ = world_.servers()[1 - GetParam()];
+};
+
+TEST_P(ThreeReplicaMergeTest, DamagedSectorsComeFromTheOtherHolder) {
+  FlipBit(holder_, kLostRange.offset + 2 * kBlockSize);
+  FlipBit(other_holder_, kLostRange.offset + 5 * kBlockSize);
+  ExpectLostWriteAfterAttach();
+}
+
+TEST_P(ThreeReplicaMergeTest, BadBlockComesFromTheOtherHolder) {
+  holder_.defects(0).AddBadRange({GetDiskOffset(kLostRange.offset), kBlockSize}, OperationFilter::kReads);
+  ExpectLostWriteAfterAttach();
+}
+
+TEST_P(ThreeReplicaMergeTest, BadBlocksOfBothHoldersAreCombined) {
+  holder_.defects(0).AddBadRange({GetDiskOffset(kLostRange.offset), kBlockSize}, OperationFilter::kReads);
+  other_holder_.defects(0).AddBadRange({GetDiskOffset(kLostRange.offset + 4 * kBlockSize), kBlockSize},
+                                       OperationFilter::kReads);
+  ExpectLostWriteAfterAttach();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachHolder, ThreeReplicaMergeTest, testing::Values(0, 1));
+
 TEST_P(NewestWriteDamageTest, AttachCompletesThePeerOfAReadOnlyReplica) {
   StartWriteThatPeerLacks();
   Write(kDirectRange);

@@ -12,10 +12,10 @@ struct DeferredSectorsTest : testing::Test {
   static constexpr ByteRange kTargetUnit{kMiB, 64 * kKiB};
   static constexpr ByteRange kLastWrite{kMiB, kSectorSize};
 
-  void StartResync(bool needs_verified_mount, bool is_mount_verified, bool is_intent_valid = true) {
+  void StartResync(uint64_t required_sequence, uint64_t proven_sequence, bool is_intent_valid = true) {
     SectorSet sectors;
     sectors.Add(kSourceUnit);
-    difference.DeferSectors(sectors, needs_verified_mount);
+    difference.DeferSectors(sectors, required_sequence);
     difference.ExcludeAtAttach({});
     difference.SetIntentRanges({&kTargetUnit, 1});
     if (is_intent_valid) difference.SetIntentBaseMark(WriteMark{});
@@ -24,7 +24,7 @@ struct DeferredSectorsTest : testing::Test {
     *reply.mutable_last_write_ranges() = EncodeRanges(std::vector{kLastWrite});
     OpenState target(/*replica_id=*/1);
     target.RecordOpen(reply);
-    difference.StartResync(target, {0, kGiB}, /*last_write_sequence=*/0, is_mount_verified);
+    difference.StartResync(target, {0, kGiB}, /*last_write_sequence=*/0, proven_sequence);
   }
   bool IsCopied(uint64_t offset) const {
     return difference.GetSectorState(offset) != ReplicaDifference::SectorState::kCurrent;
@@ -34,7 +34,7 @@ struct DeferredSectorsTest : testing::Test {
 };
 
 TEST_F(DeferredSectorsTest, ResyncCopiesOnlyKnownWrites) {
-  StartResync(/*needs_verified_mount=*/true, /*is_mount_verified=*/true);
+  StartResync(/*required_sequence=*/7, /*proven_sequence=*/7);
   EXPECT_TRUE(IsCopied(kLastWrite.offset));
   for (const uint64_t offset : {kSourceUnit.offset, kLastWrite.end()}) {
     EXPECT_FALSE(IsCopied(offset));
@@ -43,13 +43,13 @@ TEST_F(DeferredSectorsTest, ResyncCopiesOnlyKnownWrites) {
 }
 
 TEST_F(DeferredSectorsTest, ResyncCopiesBothIntentsToAPossibleOldCopy) {
-  StartResync(/*needs_verified_mount=*/true, /*is_mount_verified=*/false);
+  StartResync(/*required_sequence=*/7, /*proven_sequence=*/6);
   EXPECT_TRUE(IsCopied(kSourceUnit.offset) && IsCopied(kLastWrite.end()));
   EXPECT_FALSE(difference.deferred_sectors());
 }
 
 TEST_F(DeferredSectorsTest, ResyncDefersNothingWithoutAValidIntent) {
-  StartResync(/*needs_verified_mount=*/false, /*is_mount_verified=*/true, /*is_intent_valid=*/false);
+  StartResync(/*required_sequence=*/0, /*proven_sequence=*/7, /*is_intent_valid=*/false);
   EXPECT_TRUE(IsCopied(kSourceUnit.offset) && IsCopied(kLastWrite.end()));
   EXPECT_FALSE(difference.deferred_sectors());
 }
