@@ -161,10 +161,10 @@ def test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica(volume_with_
         check_promise(read_sector() == DATA[512:1024], "a later read returned the other version")
 
 
-def widen_intent(client, write_count=SCATTERED_WRITE_COUNT):
-    """Discards one sector in each of more regions than an intent lists exactly."""
+def widen_intent(client, write_count=SCATTERED_WRITE_COUNT, length=512):
+    """Discards a part of more regions than an intent lists exactly."""
     for index in range(write_count):
-        client.aio_trim(512, MIB + index * 32 * KIB, lambda error: 1)
+        client.aio_trim(length, MIB + index * max(length, 32 * KIB), lambda error: 1)
         while client.aio_in_flight() >= 256:
             client.poll(-1)
     while client.aio_in_flight() > 0:
@@ -211,7 +211,8 @@ def attach_widened_intent_without_server1(cluster, uri):
     cluster.run("volume", "resize", "vol0", "--size", "2G")
     with connect_nbd(uri, timeout=30) as client:
         client.pwrite(DATA[:512], 0)
-        widen_intent(client)
+        # Each covers 16 regions of the stored intent, so that they end before the host clears it.
+        widen_intent(client, SCATTERED_WRITE_COUNT // 16, length=512 * KIB)
         cluster.run("cluster", "kill", "host0")
     cluster.run("cluster", "stop", "server0", "server1")
     cluster.run("cluster", "start", "server0", "host0")
