@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from case_helpers import get_released_executable
+from case_helpers import check_promise, get_released_executable, known_bug
 from harness import MAX_GUEST_WAIT_MS, SIDEWINDER_EXECUTABLE
 
 pytestmark = pytest.mark.isolated
@@ -44,3 +44,22 @@ def test_overloaded_released_servers_stay(cluster, start_load):
     time.sleep(6)
     assert load.get_status()["phases"]["overload"]["all"]["max_ms"] > MAX_GUEST_WAIT_MS
     assert cluster.list_ejections() == []
+
+
+@known_bug("the capacity of an upgraded server is not compared with that of a server of release 2.0.1")
+def test_slowed_disk_beside_a_released_server_is_ejected_in_time(cluster, start_load):
+    cluster.run("cluster", "stop", "server0")
+    cluster.run("cluster", "start", "server0")
+    load = start_load(cluster.create_attached_volumes(4), rate=0, prefill=True, closed_loop=True,
+                      queue_depth=32, request_size="16K")
+    for server in ("server0", "server1"):
+        cluster.run("fault", "limit", server, "--iops", 1000)
+    load.set_rate(1)
+    time.sleep(2)
+    load.start_phase("slow")
+    cluster.run("fault", "limit", "server0", "--iops", 30)
+    time.sleep(5)
+    status = load.get_status()
+    assert (status["wrong_read_count"], status["error_count"]) == (0, 0), status["failures"]
+    max_wait_ms = max(status["max_outstanding_age_ms"], status["phases"]["slow"]["all"]["max_ms"])
+    check_promise(max_wait_ms <= MAX_GUEST_WAIT_MS, f"max_wait_ms={max_wait_ms:.0f}")
