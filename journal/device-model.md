@@ -91,6 +91,32 @@ A disk file counted as hot whenever its guests waited, and an idle file of the s
 It is hot only if that is twice the median of the server's disks without a queue, and a target's must be half of the source's. A freeze or a resync restarts the 10 s.
 The window's own state was not used: it ignores queues under 50 ms, and [eight reads of 20 ms](automatic-moves.md#hot-disks) are worth a move.
 
+## Finds of an independent model tester
+
+**Four limits of the scheduler's tests had been raised with the new window.** Two still failed at their old values.
+
+| Check | Limit | Was | Cause and fix |
+| --- | --- | --- | --- |
+| Queue time at the start of a burst on a disk of 300 ms | 450 ms | 558 | The window that had opened during the silence closed at the first completion, unless the latency was a step. It now stays open after a silence of 200 ms. |
+| A quiet stream at the start of an overload | 120 ms | 130 | The initial window was added to the learned one. It is now a minimum. |
+
+**`thaw` passed by the luck of its three seeds.** A trace of the requests that waited showed two causes. The device is shared by 64 disks, most of whose guests skip the window. So those disks saw no waiting guest, and
+their resyncs kept the full rate. And the latency then stayed above every window's target, which left the busiest volume one or two reads at a time: fewer than the four of a quiet volume, and too few for its 14 per second.
+
+| Change | Seeds that missed | Longest wait, s |
+| --- | --- | --- |
+| None | 3 of 12 | 4.5 |
+| The two fixes above | 3 of 12 | 3.1 |
+| Those, and a disk with a backlog is always contended | 5 of 12, four by not healing | 4.4 |
+| Instead: if a guest waits on any disk of the server | 2 of 12 | 3.8 |
+| Instead: if it has a guest request at the device | 1 of 12 | 2.0 |
+| Instead: four small reads beyond the window | 6 of 18 | 3.4 |
+| **Shipped: the last two together** | 0 of 18, and 0 of 12 new seeds | 1.2 |
+
+On real processes, 32 freezes cost at most 1.1 s: SIGSTOP, `fsfreeze`, all disks or one, a dropped link, and a second replica of three, on both front ends, idle and saturated, with reads or writes alone.
+Loop devices that Linux throttled to 400 writes per second had 1 to 6 false ejections in each of three runs with the old design, and none in six with the new one.
+A wrong guess: steps of `fault slow` up to a constant 900 ms seemed to show false ejections, in both designs. But each command restarts the delay of the held operations, which is a freeze of that length.
+
 ## Not done
 
 - Two disks behind 400 IOPS, with four volumes at a depth of 1,024 writes, give a quiet volume a p99 of 0.5 to 1.1 s. That is not diagnosed.

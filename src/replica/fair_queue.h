@@ -50,7 +50,7 @@ class FairQueue {
   TimeAccount GetTimeAccount(const StartedRequest& started) const;
   // Sets the fields about the stream's oldest write, and the token.
   void ReportStream(StreamKey stream_key, pb::OverloadReport& report) const;
-  // True while guests wait for a saturated device, or for the server's CPU.
+  // True while guests use a saturated device, or wait for the server's CPU.
   bool IsContended() const;
   BackgroundLimiter& limiter() { return limiter_; }
 
