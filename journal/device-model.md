@@ -113,6 +113,9 @@ their resyncs kept the full rate. And the latency then stayed above every window
 | Instead: four small reads beyond the window | 6 of 18 | 3.4 |
 | **Shipped: the last two together** | 0 of 18, and 0 of 12 new seeds | 1.2 |
 
+The burst grid still misses the same one of 280 cases, now with 2.2 s and no ejection. The window of writes learns the new latency at once and raises the server's load from 70 to 1,200 operations.
+The window of reads tests its queue by that total, so it stays at 12 operations until the next drain. An unchanged latency under the higher load was not taken as a refutation, since Linux throttles reads and writes apart.
+
 On real processes, 32 freezes cost at most 1.1 s: SIGSTOP, `fsfreeze`, all disks or one, a dropped link, and a second replica of three, on both front ends, idle and saturated, with reads or writes alone.
 Loop devices that Linux throttled to 400 writes per second had 1 to 6 false ejections in each of three runs with the old design, and none in six with the new one.
 A wrong guess: steps of `fault slow` up to a constant 900 ms seemed to show false ejections, in both designs. But each command restarts the delay of the held operations, which is a freeze of that length.

@@ -31,6 +31,12 @@ TEST(BurstTest, LongLatencyDirectlyAfterAnOverload) {
         {.latency = {250ms, 2s, 300ms}, .duration = 4s, .seed = seed, .follows_saturation = true});
 }
 
+// Open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
+TEST(BurstTest, DISABLED_RandomLatencyDirectlyAfterAnOverload) {
+  ExpectBurstIsServed(
+      {.latency = {100ms, 150ms, 300ms}, .duration = 5s, .seed = 120, .follows_saturation = true});
+}
+
 TEST(BurstTest, GraduallyRisingLatencyIsNotTakenForAQueue) {
   ExpectBurstIsServed({.latency = {100ms, 300ms}, .duration = 3s, .seed = 235, .ramp_duration = 300ms});
   ExpectBurstIsServed(
