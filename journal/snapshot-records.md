@@ -97,5 +97,8 @@ or not; a clone of 100 GiB took 0.15–0.16 s with its attach and first read; 20
   takes an intent bitmap that was never cleared as everything that the replica holds, and inherited data has no intent.
   A clone now starts with a base mark that names no peer, which forces a full comparison: 0 of 12. The first run of the
   test had passed, since it attached the clone before the leader added the replica.
+- **Two moves never ended**, in the simulator's full mix of faults. A stale retiring replica kept its slot until the
+  others had enough copies, while the replica that would take one needed that slot. Now only a last copy keeps a slot.
+  And a read-only disk could not delete a copy, which counted as a listing that was not current.
 - **One lost call failed a creation.** The call to the owner had the whole 20 s of the request, so a host's restart
   failed it: 8 of 60 seeds. With 3 s per call, and the owner answering a repeated request with the same cut, 0 of 600.

@@ -297,9 +297,11 @@ std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord
   };
   const auto should_stay = [&](const ReplicaAssessment& replica) {
     if (IsInSync(volume.membership(), replica.location->replica_id())) return true;
-    const bool outranks_rebuild =
-        replica.location->retiring() && replica.IsReachable() && holds_last_copy(replica);
-    if ((!is_rebuild || outranks_rebuild) && IsBackfillSource(volume, health, topology, replica)) return true;
+    // Outside the layout, it is no source of a backfill. But the head's copies wait for no unreachable one.
+    if (replica.location->retiring() && holds_last_copy(replica) &&
+        (replica.IsReachable() || (!is_rebuild && !LacksReplica(volume))) &&
+        IsBackfillSource(volume, health, topology, replica))
+      return true;
     if (replica.location->retiring() && (is_surplus || replica.report->is_resync_stuck())) return false;
     return FindRebuildReason(replica) == nullptr && (replica.IsReachable() || !is_rebuild);
   };

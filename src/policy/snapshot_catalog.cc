@@ -125,7 +125,6 @@ void UpdateSnapshotHolders(pb::VolumeRecord& volume, const ReplicaListings& list
   for (const auto& [snapshot_id, snapshot] : snapshots) std::ranges::sort(*snapshot->mutable_holder_ids());
 }
 
-// A replica with a copy that has to be deleted gets no entry, so that it is listed again.
 void UpdateCatalogListings(pb::VolumeRecord& volume, const ReplicaListings& listings) {
   auto& entries = *volume.mutable_catalog()->mutable_listings();
   EraseEntriesIf(entries, [&](const pb::SnapshotCatalog::Listing& entry) {
@@ -141,10 +140,11 @@ void UpdateCatalogListings(pb::VolumeRecord& volume, const ReplicaListings& list
       has_deleted_copy |=
           ContainsId(volume.layout().deleted_snapshot_ids(), copy.description().snapshot_id());
     }
-    if (has_deleted_copy || FindReplica(volume, replica_id) == nullptr) continue;
+    if (FindReplica(volume, replica_id) == nullptr) continue;
     pb::SnapshotCatalog::Listing& entry = *entries.Add();
     entry.set_replica_id(replica_id);
     entry.set_digest(digest);
+    entry.set_has_deleted_copy(has_deleted_copy);
     entry.set_allocated_mib(AlignUp(allocated_bytes, kMiB) / kMiB);
   }
   std::ranges::sort(entries, {}, &pb::SnapshotCatalog::Listing::replica_id);

@@ -76,10 +76,11 @@ bool IsCatalogOutdated(const pb::VolumeRecord& volume, const Topology& topology,
   bool can_drop_tombstones =
       has_tombstones && (volume.owner_host().empty() || topology.IsHostUp(volume.owner_host()));
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
+    const auto* entry = FindCatalogListing(volume, replica);
     if (!CanListReplica(volume, replica, topology)) {
       can_drop_tombstones &= IsReplicaGone(volume, replica, topology);
     } else if (!IsListingCurrent(volume, replica, topology) || IsSpaceOutdated(volume, replica, topology) ||
-               (has_tombstones && FindCatalogListing(volume, replica) == nullptr) ||
+               (has_tombstones && (entry == nullptr || entry->has_deleted_copy())) ||
                ContainsId(catalog.revert_label_replica_ids(), replica.replica_id())) {
       return true;
     }

@@ -194,13 +194,33 @@ TEST_F(SnapshotCatalogTest, UnreachableLastCopyStaysWithoutARepairAttachment) {
 TEST_F(SnapshotCatalogTest, RebuildDoesNotTakeTheSlotOfAReachableLastCopy) {
   AddSnapshot(1, {1});
   FinishHeadMove();
-  volume_.add_missing_replica_ids(3);
-  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
+  EditDisk(fleet_, 2).set_state(pb::DiskReport::FAILED);
+  RepairPlanner planner({}, 1);
+  planner.PlanRepairs(GetFleet(), {}, kTestTime);
+  EXPECT_EQ(planner.PlanRepairs(GetFleet(), MonotonicTime(1h), kTestTime).at(0).kind,
+            RepairStep::Kind::kAttach);
   *volume_.mutable_membership() = MakeMembership(0, 0, {2});
-  const std::vector<RepairStep> steps = RepairPlanner({}, 1).PlanRepairs(GetFleet(), {}, kTestTime);
+  const std::vector<RepairStep> steps = planner.PlanRepairs(GetFleet(), MonotonicTime(1h), kTestTime);
   ASSERT_EQ(steps.size(), 1);
   EXPECT_EQ(steps[0].kind, RepairStep::Kind::kRemoveStale);
   EXPECT_EQ(steps[0].replica.replica_id(), 3);
+}
+
+TEST_F(SnapshotCatalogTest, StaleReplicaMakesRoomIfAMemberHasItsSnapshots) {
+  AddSnapshot(1, {1, 2});
+  FinishHeadMove();
+  volume_.mutable_layout()->mutable_replicas(1)->set_retiring(true);
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kRemoveStale));
+}
+
+TEST_F(SnapshotCatalogTest, CopyThatCannotBeDeletedKeepsNoReplica) {
+  AddSnapshot(1, {1});
+  FinishHeadMove();
+  ASSERT_TRUE(RemoveNamedSnapshot(volume_, "s1", kTestTime).ok());
+  ReconcileCatalog();
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kRemoveRetired));
+  fleet_.topology.server_presence_counts.erase("server1");
+  EXPECT_EQ(ListOutdatedCatalogs(GetFleet(), kTestTime).size(), 1);
 }
 
 TEST_F(SnapshotCatalogTest, ReplicaOutsideTheLayoutKeepsItsLastCopy) {
