@@ -113,6 +113,10 @@ their resyncs kept the full rate. And the latency then stayed above every window
 | Instead: four small reads beyond the window | 6 of 18 | 3.4 |
 | **Shipped: the last two together** | 0 of 18, and 0 of 12 new seeds | 1.2 |
 
+**That costs resync time.** The real thaw on a throttled loop device, on six busy cores, healed after 22 s with a longest wait of 0.8 s before the change, and after 53 s with 1.6 s beside it, in one run each.
+Another run after it waited 1.0 s and had not healed after 38 s. So real processes have not confirmed the gain, and the change stays for the simulator's waits.
+A background request per 100 ms instead of 500, while no guest is queued, passed 12 simulated seeds with at most 1.3 s. Its only real run, on overloaded cores, waited 3.5 s and had not healed after 50 s, so it was not shipped.
+
 The burst grid still misses the same one of 280 cases, now with 2.2 s and no ejection. The window of writes learns the new latency at once and raises the server's load from 70 to 1,200 operations.
 The window of reads tests its queue by that total, so it stays at 12 operations until the next drain. An unchanged latency under the higher load was not taken as a refutation, since Linux throttles reads and writes apart.
 
