@@ -66,8 +66,7 @@ void ReplicaReader::ReadRange(const Layer& layer, ByteRange range, TrafficClass 
                               ResultCallback<Buffer> callback, ReadMode mode) {
   const auto position = AddRead(layer, range, traffic_class, mode, std::move(callback));
   Read& read = position->second;
-  if (layer.state == LayerState::kHead && mode != ReadMode::kInherited)
-    read.replica_number = layer.replica_number;
+  if (layer.state == LayerState::kHead) read.replica_number = layer.replica_number;
   read.unresolved_sectors.Add(range);
   StartFirstRound(position, layer);
 }
@@ -110,8 +109,15 @@ void ReplicaReader::ReadInheritedData(ByteRange disk_range, ResultCallback<Buffe
   if (layer == nullptr)
     return loop_.Post(
         scope_.Bind(std::bind_front(std::move(callback), Buffer::AllocateZeroed(disk_range.length))));
-  ReadRange(*layer, {state_.extents.GetReplicaOffset(disk_range.offset), disk_range.length},
-            TrafficClass::kMetadata, std::move(callback), ReadMode::kInherited);
+  // During a mount `callback` owns this reader, so only the operations in flight may own `callback`.
+  const auto callback_owner = std::make_shared<ResultCallback<Buffer>>(std::move(callback));
+  const ByteRange range{state_.extents.GetReplicaOffset(disk_range.offset), disk_range.length};
+  const auto position =
+      AddRead(*layer, range, TrafficClass::kMetadata, ReadMode::kInherited,
+              [&callback = *callback_owner](absl::StatusOr<Buffer> data) { callback(std::move(data)); });
+  position->second.callback_owner = callback_owner;
+  position->second.unresolved_sectors.Add(range);
+  StartFirstRound(position, *layer);
 }
 
 template <typename Visitor>
@@ -153,7 +159,8 @@ ReplicaReader::ReadMap::iterator ReplicaReader::AddRead(const Layer& layer, Byte
 void ReplicaReader::StartFirstRound(ReadMap::iterator position, const Layer& top_layer) {
   StartRound(position, top_layer);
   if (position->second.pending_count == 0)
-    loop_.Post(scope_.Bind([this, position] { FinishRead(position); }));
+    loop_.Post(scope_.Bind(
+        [this, position, owner = position->second.callback_owner.lock()] { FinishRead(position); }));
 }
 
 void ReplicaReader::StartRound(ReadMap::iterator position, const Layer& top_layer) {
@@ -244,21 +251,22 @@ void ReplicaReader::StartPart(ReadMap::iterator position, Part& part) {
   const TrafficClass traffic_class = position->second.traffic_class;
   state_.extents.PinExtent(part.extent);
   ++position->second.pending_count;
-  state_.device.Read(AlignOutward(GetDiskRange(part), kBlockSize), traffic_class,
-                     [this, position, &part](absl::StatusOr<Buffer> blocks) {
-                       if (blocks.ok()) part.blocks = std::move(*blocks);
-                       HandleCompletion(position, blocks.status());
-                     });
+  state_.device.Read(
+      AlignOutward(GetDiskRange(part), kBlockSize), traffic_class,
+      [this, position, &part, owner = position->second.callback_owner.lock()](absl::StatusOr<Buffer> blocks) {
+        if (blocks.ok()) part.blocks = std::move(*blocks);
+        HandleCompletion(position, blocks.status());
+      });
   if (!part.is_protected) return;
   const bool reloads_pages = position->second.mode == ReadMode::kReloadChecksums;
   state_.checksums.PinRange(GetDiskRange(part), reloads_pages, [&](uint64_t page_index) {
     if (std::exchange(position->second.last_page_index, page_index) == page_index) return;
     CountRareBranch("store.checksum_page_loaded");
     ++position->second.pending_count;
-    state_.checksums.LoadPage(
-        page_index, reloads_pages,
-        traffic_class == TrafficClass::kGuest ? TrafficClass::kMetadata : traffic_class,
-        [this, position](const absl::Status& status) { HandleCompletion(position, status); });
+    state_.checksums.LoadPage(page_index, reloads_pages,
+                              traffic_class == TrafficClass::kGuest ? TrafficClass::kMetadata : traffic_class,
+                              [this, position, owner = position->second.callback_owner.lock()](
+                                  const absl::Status& status) { HandleCompletion(position, status); });
   });
 }
 

@@ -65,6 +65,7 @@ class ReplicaReader final : private SplitBlocks::ParentReader {
     TrafficClass traffic_class{};
     ReadMode mode{};
     ResultCallback<Buffer> callback;
+    std::weak_ptr<void> callback_owner;  // Only in ReadMode::kInherited. Each operation in flight locks it.
     std::shared_ptr<SectorBitmap> parent_sectors;  // Only in ReadMode::kUnmerged.
     absl::InlinedVector<Part, 1> parts;
     size_t finished_part_count = 0;  // Of the earlier rounds.
