@@ -443,9 +443,11 @@ MonotonicTime ReplicaLink::GetStreamProofTime() const {
                                      : MonotonicTime::max();
 }
 
+// An attach needs only the stream, and replacing that for a slow handshake would get the replica ejected.
 MonotonicTime ReplicaLink::GetControlProofTime() const {
-  return is_polling_ ? GetProofTime(std::max(poll_send_time_, handshake_progress_time_))
-                     : MonotonicTime::max();
+  return is_polling_ && context_.attach.is_serving()
+             ? GetProofTime(std::max(poll_send_time_, handshake_progress_time_))
+             : MonotonicTime::max();
 }
 
 MonotonicTime ReplicaLink::GetProofTime(MonotonicTime silence_start) const {
