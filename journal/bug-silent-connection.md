@@ -11,3 +11,7 @@
 **Cost.** One more ping per second on a stream that is silent. A stream that takes seconds for one frame beside a fast control connection is replaced a few times, until the doubling timeout fits.
 
 **Test.** tests/integration/cases/test_silent_connection.py and tests/unit/mirror/silent_connection_test.cc.
+
+**In an attach** (simulator seed 2228). On a congested network the control connection had owed a poll's reply since before the attach record was sent. The link replaced it 500 ms after the record,
+the new handshake was slow too, and the attach ejected a healthy replica. The record of an attach now gets the whole timeout. A first attempt never replaced the control connection in an attach;
+`AttachTimeoutTest.IdleAttachWaitsForAReconnection` refuted that, since the record travels on it. Heavier loss can still eject, as the known issues say.

@@ -443,11 +443,12 @@ MonotonicTime ReplicaLink::GetStreamProofTime() const {
                                      : MonotonicTime::max();
 }
 
-// An attach needs only the stream, and replacing that for a slow handshake would get the replica ejected.
+// A replacement drops the record of an attach, which has no time for another one on a congested network. So
+// that record gets the whole timeout.
 MonotonicTime ReplicaLink::GetControlProofTime() const {
-  return is_polling_ && context_.attach.is_serving()
-             ? GetProofTime(std::max(poll_send_time_, handshake_progress_time_))
-             : MonotonicTime::max();
+  if (!is_polling_) return MonotonicTime::max();
+  const MonotonicTime record_time = context_.attach.is_serving() ? MonotonicTime{} : record_send_time_;
+  return GetProofTime(std::max({poll_send_time_, handshake_progress_time_, record_time}));
 }
 
 MonotonicTime ReplicaLink::GetProofTime(MonotonicTime silence_start) const {
