@@ -163,8 +163,10 @@ def test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica(volume_with_
 
 def widen_intent(client, write_count=SCATTERED_WRITE_COUNT, length=512):
     """Discards a part of more regions than an intent lists exactly."""
+    # A checkpoint would merge adjacent discards into one long range, which takes no region.
+    stride = (length // (32 * KIB) + 1) * 32 * KIB
     for index in range(write_count):
-        client.aio_trim(length, MIB + index * max(length, 32 * KIB), lambda error: 1)
+        client.aio_trim(length, MIB + index * stride, lambda error: 1)
         while client.aio_in_flight() >= 256:
             client.poll(-1)
     while client.aio_in_flight() > 0:
