@@ -75,6 +75,36 @@ No run has covered a whole period of a full 4.6 TB disk.
 That log takes 99 MB of memory if no visit has cancelled any of it, and half of that in the steady state, within the 24 MiB per TiB that checksums had before.
 `bench/server_restart.py` with short logs took 20.7 and 19.9 s on three shared cores, against 21.2 and 20.8 s for format 4, and 26 MiB per TB in both.
 
+## The whole store on an idle machine
+
+This is one run of `bench/full_volumes.py --data-directory /var/tmp --seconds 5 --compare old EXECUTABLE` at its default sizes, with the cases below, on 32 cores and ext4 on a virtual disk. It compares efa9938a, with every
+change since, against bb4060c, so it isolates no single gain. Each of three rounds ran the raw disk for 2 s and then both builds. All reads were right. The hypervisor withheld 64 CPU seconds in 672 s.
+
+| Case; shares of the raw disk, by round | Raw disk, requests per second | bb4060c | efa9938a | Medians | Target |
+| --- | --- | --- | --- | --- | --- |
+| `cold-write` | 41,458, 11,262, 41,148 | 0.19, 1.17, 0.29 | 0.79, 1.36, 0.69 | 0.29; 0.79 | 0.8: missed |
+| `cold-mix` | 45,013, 35,775, 28,347 | 0.28, 0.38, 0.37 | 0.68, 0.72, 0.75 | 0.37; 0.72 | 0.65: met |
+| `write-1m` | 565, 324, 596 | 0.25, 0.49, 0.41 | 0.35, 0.44, 0.43 | 0.41; 0.43 | 0.7: missed |
+| `write-1m-sequential` | 936, 618, 561 | 0.38, 0.21, 0.18 | 0.35, 0.18, 0.32 | 0.21; 0.32 | 0.75: missed |
+| `misaligned-write` | 6,710, 19,706, 18,574 | 1.53, 0.66, 0.34 | 1.37, 0.87, 0.63 | 0.66; 0.87 | At most 5% slower: so in two rounds |
+| `write`, cached | 24,272, 21,407, 26,534 | 0.45, 1.05, 0.50 | 0.55, 1.00, 0.78 | 0.50; 0.78 | The same: so in all rounds |
+| `read`, cached | 141,768, 169,055, 173,943 | 0.69, 0.57, 0.56 | 0.67, 0.62, 0.54 | 0.57; 0.62 | The same: so in all rounds |
+| `write-depth-1` | 2,491, 3,234, 3,804 | 0.79, 0.60, 0.54 | 0.66, 0.55, 0.49 | 0.60; 0.55 | The same: **missed, 9-16% slower in every round** |
+
+| By round | bb4060c | efa9938a | Target |
+| --- | --- | --- | --- |
+| Write p99 of the cold mix at 4,600 IOPS, ms | 7.7, 8.3, 88.1 | 10.7, 4.3, 5.7 | 10: met in two rounds |
+| Write p99 of the cold mix at depth 128, ms | 53, 58, 78 | 12, 15, 19 | |
+| Device operations per cold write | Not counted | 2.16, 2.17, 2.16 | 2.5: met |
+| Device operations per random 1 MiB write | Not counted | 18.3, 18.7, 18.1 | |
+| Server CPU per cold write, µs | 94, 112, 125 | 44, 52, 51 | |
+| Server CPU per cached write, µs | 62, 57, 61 | 62, 58, 56 | |
+| Server CPU per cached read, µs | 15, 15, 15 | 15, 14, 15 | |
+
+The raw disk's rate changed by up to 3.7 times between rounds, and a share above 1 probably means that it was slow during its own 2 s. Without that round, cold writes reach 0.69-0.79.
+The gains of the cold cases are far larger than this noise; the differences for 1 MiB writes are not. The loss at depth 1 is not diagnosed. The new build always ran first after the raw disk, which may bias it.
+Runs of 5 s cover no whole period of the sweep.
+
 ## The conversion
 
 The first plan made the old pages read-only and ran the conversion ahead of the sweep. Then writes depend on the conversion, so it must give up an unreadable page after a timeout, which turns a transient error into lost data.

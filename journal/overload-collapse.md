@@ -34,6 +34,37 @@ No overload control can keep 2 s at that load. It can only avoid the ejections a
 
 Without any fault, 28,000 IOPS on a machine with a C of about 26,000 fell to 13,000-17,000 within 10 s, and ejected 232 replicas in 50 s. Capacity probes then took 290-540 of 760-1,050 MiB/s.
 
+## The command with the device model and disk format 5
+
+**The command still fails, and efa9938a is no better on it than bb4060c.** It ejected more good replicas, and its writes waited longer in the freeze.
+
+The two builds ran alternately on an otherwise idle machine with 32 cores and ext4 on a virtual disk, with `--heal-timeout-seconds 55` and the seeds 1 to 3. Both used the script and the load generator of efa9938a.
+For bb4060c, `SIDEWINDER_BUILD_DIRECTORY` selected the program, and the script's count of moves was replaced by 0. The hypervisor withheld 2-27 of about 1,500-1,700 CPU seconds per run. Each cell lists the three runs in order.
+
+| | bb4060c | efa9938a |
+| --- | --- | --- |
+| Longest wait, s | 25.3, 48.0, 22.7 | 49.8, 31.4, 39.2 |
+| Ejections beyond the expected 360 | 122, 167, 181 | 153, 169, 194 |
+| Of those, replicas on other servers than the frozen one | 1, 1, 1 | **3, 10, 10** |
+| Volumes with no in-sync replica outside the frozen server, in the freeze | 0, 0, 0 | **0, 2, 1** |
+| Automatic moves | Has none | 1, 0, 0 |
+| Healed within 55 s | No, no, no | No, no, no |
+| Wrong reads, errors and unanswered requests, of 1.6-1.7 million | 0, 0, 0 | 0, 0, 0 |
+| Before the freeze: mean write, ms | 320, 613, 230 | 479, 555, 463 |
+| Before the freeze: p99, s | 1.5, 3.1, 1.1 | 2.9, 4.6, 2.3 |
+| Freeze: completed per second | 20,400, 20,680, 20,334 | 20,395, 20,544, 20,463 |
+| Freeze: mean write, ms | 161, 174, 43 | **753, 827, 855** |
+| Freeze: p99, s | 0.9, 1.6, 0.5 | **7.1, 7.9, 8.3** |
+| Resync: completed per second | 18,350, 17,410, 19,377 | 17,490, 18,225, 18,669 |
+| Resync: p99, s | 19.6, 42.4, 15.6 | 43.5, 22.5, 27.9 |
+| Resync: CPU cores | 13.1, 12.2, 12.3 | 9.6, 9.6, 9.5 |
+| Device operations per request: before; freeze; resync | Not counted | 1.4-1.5; 1.2; 1.4 |
+| Device MiB/s: before; freeze; resync | Not counted | 607-632; 454-470; 529-543 |
+
+The disk was saturated before the freeze in all six runs, so none could keep 2 s. C was not measured beside them, and they say nothing about 0.85 C.
+With efa9938a, the operations per request are the same in the resync as before the freeze. But overload alone should eject nothing, and it did.
+Neither those ejections nor the longer waits in the freeze are diagnosed: the logs were not kept. The waits of bb4060c are shorter than the 95-103 s first seen, probably because those runs continued for 120 s after the thaw.
+
 ## Each switch by itself
 
 `compare_causes.py` measures C, and then runs 8 s of load, an 8 s freeze and a resync of at most 20 s (25 s on machine A1) for each variant on the same cluster. Machines A have 8 cores and 16 hosts, and B 32 cores and 400 hosts.
