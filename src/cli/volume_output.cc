@@ -145,6 +145,11 @@ std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume
   add_row_if(!volume.standby_refused_process_ids().empty(), "standby refused PIDs:",
              fmt::format("{}", fmt::join(volume.standby_refused_process_ids(), " ")));
   add_row_if(!volume.repair_host().empty(), "repair host:", volume.repair_host());
+  add_row_if(
+      volume.snapshot_count() > 0, "snapshots:",
+      fmt::format("{}, with {} per replica", volume.snapshot_count(), FormatSize(volume.snapshot_bytes())));
+  add_row_if(!volume.revert_snapshot().empty(), "reverting to:", volume.revert_snapshot());
+  add_row_if(!volume.revert_error().empty(), "revert failed:", volume.revert_error());
   add_row_if(volume.iops_limit() > 0, "IOPS limit:", std::to_string(volume.iops_limit()));
   add_row_if(volume.bytes_per_second_limit() > 0,
              "bandwidth limit:", FormatRate(volume.bytes_per_second_limit()));

@@ -1,7 +1,7 @@
 #include "controller/controller_metrics.h"
 
 #include "absl/strings/ascii.h"
-#include "policy/snapshot_health.h"
+#include "policy/snapshot_catalog.h"
 
 namespace sidewinder {
 namespace {
@@ -33,6 +33,11 @@ void WriteTotals(const admin::ClusterStatus& status, MetricsWriter& writer) {
        {"unavailable", status.disk_count() - status.up_disk_count() - status.failed_disk_count()}});
   WriteStateCounts(writer, "hosts",
                    {{"up", status.up_host_count()}, {"down", status.host_count() - status.up_host_count()}});
+  WriteStateCounts(writer, "snapshots",
+                   {{"ready", status.snapshot_count() - status.degraded_snapshot_count()},
+                    {"degraded", status.degraded_snapshot_count()}});
+  writer.AddGauge("sidewinder_cluster_snapshot_bytes",
+                  "The part of the disk space in use that snapshots take.", status.snapshot_bytes());
   writer.AddGauge("sidewinder_cluster_attached_volumes", "Volumes attached for guests.",
                   status.attached_volume_count());
   writer.AddGauge("sidewinder_cluster_three_replica_volumes", "Volumes that should have three replicas.",
@@ -86,21 +91,11 @@ void WriteSnapshotMetrics(const FleetCache& cache, MetricsWriter& writer) {
   constexpr size_t kMaxSeriesCount = 1000;
   const FleetSnapshot fleet = cache.TakeSnapshot();
   std::vector<std::pair<const pb::VolumeRecord*, const pb::SnapshotRecord*>> snapshots;
-  uint32_t degraded_count = 0;
-  double allocated_bytes = 0;
   for (const SharedVolume& volume : fleet.volumes) {
-    degraded_count += CountDegradedSnapshots(*volume, fleet.topology);
     for (const pb::SnapshotRecord& snapshot : volume->catalog().snapshots()) {
-      if (!IsSnapshotVisible(snapshot)) continue;
-      snapshots.emplace_back(volume.get(), &snapshot);
-      allocated_bytes += snapshot.allocated_bytes();
+      if (IsSnapshotVisible(snapshot)) snapshots.emplace_back(volume.get(), &snapshot);
     }
   }
-  if (snapshots.empty()) return;
-  WriteStateCounts(writer, "snapshots",
-                   {{"ready", snapshots.size() - degraded_count}, {"degraded", degraded_count}});
-  writer.AddGauge("sidewinder_cluster_snapshot_bytes", "Space of one copy of every snapshot.",
-                  allocated_bytes);
   const auto end = snapshots.begin() + std::min(snapshots.size(), kMaxSeriesCount);
   std::ranges::partial_sort(snapshots, end, std::greater(),
                             [](const auto& entry) { return entry.second->allocated_bytes(); });

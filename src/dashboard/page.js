@@ -149,7 +149,8 @@ function renderTotals(status) {
     createRow(createState(state), formatCount(status[`${state}_${kind}_count`]), `#${filter}=${state}`));
   const formatShare = (part, total) => `${formatCount(part)} of ${formatCount(total)}`;
   setContent("volume-totals", createCounts("volume", "state", ["healthy", "degraded", "resyncing", "stalled"]),
-      createRow("attached", formatShare(status.attached_volume_count, status.volume_count)));
+      createRow("attached", formatShare(status.attached_volume_count, status.volume_count)),
+      status.snapshot_count ? createRow("snapshots", `${formatCount(status.snapshot_count)}, ${formatSize(status.snapshot_bytes)}`) : "");
   setContent("server-totals", createCounts("server", "server_state", ["up", "stalled", "down"]),
       createRow("disks up", formatShare(status.up_disk_count, status.disk_count)),
       createRow("hosts up", formatShare(status.up_host_count, status.host_count)));

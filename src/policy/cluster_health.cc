@@ -13,6 +13,7 @@
 #include "policy/placement.h"
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_health.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -35,6 +36,8 @@ enum Check {
   kGuestIoDelayed,
   kDataUnreadable,
   kScrubMismatch,
+  kSnapshotDamaged,
+  kRevertFailed,
   kDiskFull,
   kBackingStoreFull,
   kDiskPathLost,
@@ -48,6 +51,7 @@ enum Check {
   kForeignDisk,
   kVolumeDegraded,
   kThirdCopyMissing,
+  kSnapshotDegraded,
   kServerDown,
   kServerStalled,
   kServerMaintenance,
@@ -90,6 +94,11 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "`volume show` names them; overwrite them from a backup, then run `volume scrub`"},
     {"SCRUB_MISMATCH", HealthCheck::CRITICAL, "volumes whose replicas differ in data without checksums",
      "choose a replica with `volume scrub --keep SERVER`"},
+    {"SNAPSHOT_DAMAGED", HealthCheck::CRITICAL,
+     "volumes with a snapshot that is unreadable, or whose copies differ",
+     "take a new snapshot, delete the earlier ones, then run `volume scrub`"},
+    {"REVERT_FAILED", HealthCheck::CRITICAL, "volumes that are partly reverted, and cannot be attached",
+     "`volume show` gives the cause; repeat the revert, or choose another snapshot"},
     {"DISK_FULL", HealthCheck::CRITICAL, "disks over 95% full", "move or delete volumes"},
     {"BACKING_STORE_FULL", HealthCheck::CRITICAL, "disks whose file system or thin pool is out of space",
      "free or add space there; `server show` prints the disk's path"},
@@ -118,6 +127,8 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "restore the server, or wait for the resync or rebuild; `volume show` says if that cannot start"},
     {"THIRD_COPY_MISSING", HealthCheck::WARNING, "volumes with two in-sync replicas that should have three",
      "restore the server, or wait for the resync or rebuild, which needs a third failure domain"},
+    {"SNAPSHOT_DEGRADED", HealthCheck::WARNING, "volumes with a snapshot that lacks a copy",
+     "restore the server, or wait for the copy; `snapshot show` says if that cannot start"},
     {"SERVER_DOWN", HealthCheck::WARNING, "servers down", "start the server, or declare it lost"},
     {"SERVER_STALLED", HealthCheck::WARNING, "servers with a stalled disk",
      "check the disks and their controller"},
@@ -251,6 +262,7 @@ void CountServer(const Server& server, ClusterStatus& status, Findings& findings
     const std::string name = fmt::format("{} disk {}", server.name(), report.index());
     const bool has_failed = report.state() == pb::DiskReport::FAILED && !report.is_being_checked();
     status.set_up_disk_count(status.up_disk_count() + (!is_down && report.state() == pb::DiskReport::UP));
+    status.set_snapshot_bytes(status.snapshot_bytes() + report.snapshots().snapshot_bytes());
     status.set_failed_disk_count(status.failed_disk_count() + has_failed);
     findings.AddIf(report.is_path_lost() && !is_down, kDiskPathLost, name);
     findings.AddIf(report.is_being_checked(), kDiskBeingChecked, name);
@@ -279,6 +291,21 @@ void FindDomainConflicts(const FleetSnapshot& fleet, Findings& findings) {
     const std::string& name = volume->layout().name();
     findings.AddIf(has_replica(&DomainConflictFinder::SharesPeerDomain), kReplicasShareDomain, name);
     findings.AddIf(has_replica(&DomainConflictFinder::SharesOwnerDomain), kReplicaInHostDomain, name);
+  }
+}
+
+void CountSnapshots(const FleetSnapshot& fleet, ClusterStatus& status, Findings& findings) {
+  for (const SharedVolume& volume : fleet.volumes) {
+    const pb::SnapshotCatalog& catalog = volume->catalog();
+    const int degraded_count = CountDegradedSnapshots(*volume, fleet.topology);
+    status.set_snapshot_count(status.snapshot_count() +
+                              std::ranges::count_if(catalog.snapshots(), IsSnapshotVisible));
+    status.set_degraded_snapshot_count(status.degraded_snapshot_count() + degraded_count);
+    findings.AddIf(degraded_count > 0, kSnapshotDegraded, volume->layout().name());
+    const pb::SnapshotScrubResult& scrub = volume->last_scrub().snapshots();
+    findings.AddIf(UsesSnapshots(*volume) && scrub.mismatch_bytes() + scrub.unreadable_bytes() > 0,
+                   kSnapshotDamaged, volume->layout().name());
+    findings.AddIf(!catalog.revert_error().empty(), kRevertFailed, volume->layout().name());
   }
 }
 
@@ -355,6 +382,7 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
     findings.AddIf(!topology.IsHostUp(name) && topology.GetHostVolumeCount(name) > 0, kHostDown, name);
   }
   CountVolumes(fleet, status, findings);
+  CountSnapshots(fleet, status, findings);
   FindDomainConflicts(fleet, findings);
   const std::vector<std::string> unsearched_servers = ListUnsearchedServers(topology);
   status.set_is_search_pending(IsSearchPending(topology));

@@ -1,6 +1,7 @@
 #include "policy/maintenance.h"
 
 #include "policy/layout_changes.h"
+#include "policy/snapshot_catalog.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -21,6 +22,8 @@ void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& 
   scrub.set_unix_milliseconds(unix_milliseconds);
   scrub.set_compared_bytes(result.compared_bytes());
   scrub.set_repaired_bytes(result.repaired_bytes());
+  scrub.clear_snapshots();
+  if (UsesSnapshots(volume)) *scrub.mutable_snapshots() = result.snapshots();
   *scrub.mutable_mismatched() = MergeSummaries(scrub.mismatched(), result.mismatched());
   scrub.set_mismatch_bytes(std::max(scrub.mismatch_bytes(), result.mismatch_bytes()));
   *scrub.mutable_unreadable() = *volume.mutable_unreadable() = MergeSummaries({}, result.unreadable());

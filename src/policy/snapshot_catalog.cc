@@ -198,12 +198,24 @@ const pb::SnapshotRecord* FindSnapshotByRequest(const pb::VolumeRecord& volume, 
   return snapshot == snapshots.end() ? nullptr : &*snapshot;
 }
 
+void DescribeCatalog(const pb::VolumeRecord& volume, pb::admin::Volume& description) {
+  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
+    if (!IsSnapshotVisible(snapshot)) continue;
+    description.set_snapshot_count(description.snapshot_count() + 1);
+    description.set_snapshot_bytes(description.snapshot_bytes() + snapshot.allocated_bytes());
+    if (snapshot.snapshot_id() == volume.catalog().revert_snapshot_id())
+      description.set_revert_snapshot(snapshot.name());
+  }
+  description.set_revert_error(volume.catalog().revert_error());
+}
+
 absl::Status CheckNotReverting(const pb::VolumeRecord& volume) {
   if (!IsBeingReverted(volume)) return absl::OkStatus();
   const std::string& error = volume.catalog().revert_error();
   return absl::FailedPreconditionError(
       error.empty()
-          ? fmt::format("volume {} is being reverted; wait until that has ended", volume.layout().name())
+          ? fmt::format("volume {0} is being reverted; run `sidewinder volume wait {0}` first",
+                        volume.layout().name())
           : fmt::format("volume {} is partly reverted ({}); repeat the revert, or choose another snapshot",
                         volume.layout().name(), error));
 }

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "policy/found_volume.h"
 #include "policy/topology.h"
+#include "proto/admin.pb.h"
 
 // The transitions of VolumeRecord.catalog. Those that take `unix_milliseconds` may raise the layout's
 // revision; send the owner the result. See journal/snapshot-records.md.
@@ -35,6 +36,9 @@ absl::StatusOr<const pb::SnapshotRecord*> FindSnapshotByName(const pb::VolumeRec
                                                              const std::string& name);
 // Returns null if there is none.
 const pb::SnapshotRecord* FindSnapshotByRequest(const pb::VolumeRecord& volume, uint64_t request_id);
+
+// Sets the fields about snapshots and the revert.
+void DescribeCatalog(const pb::VolumeRecord& volume, pb::admin::Volume& description);
 
 // Both return FailedPrecondition with the corrective action.
 absl::Status CheckNotReverting(const pb::VolumeRecord& volume);

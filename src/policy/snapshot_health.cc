@@ -285,4 +285,20 @@ absl::Status CheckNewSnapshot(const pb::VolumeRecord& volume, const Topology& to
   return absl::OkStatus();
 }
 
+absl::Status CheckUnreportedCuts(const pb::ReplicaLocation& replica,
+                                 const std::vector<SharedVolume>& server_volumes, const Topology& topology,
+                                 double overcommit_ratio) {
+  uint64_t head_bytes = 0;  // A report that has a cut also has its new, empty head.
+  for (const SharedVolume& volume : server_volumes) {
+    const bool has_pending_cut = std::ranges::any_of(volume->catalog().snapshots(), IsSnapshotPending);
+    for (const pb::ReplicaLocation& other : volume->layout().replicas()) {
+      if (other.disk_id() == replica.disk_id() &&
+          (has_pending_cut || !IsListingCurrent(*volume, other, topology)))
+        head_bytes += topology.GetAllocatedBytes(other);
+    }
+  }
+  std::mt19937_64 unused_random;
+  return Placer(topology, overcommit_ratio, unused_random).CheckSpace(replica, head_bytes);
+}
+
 }  // namespace sidewinder

@@ -51,5 +51,10 @@ absl::Status CheckHostServesSnapshots(const std::string& host, const pb::VolumeR
 // fill one of its disks.
 absl::Status CheckNewSnapshot(const pb::VolumeRecord& volume, const Topology& topology,
                               double overcommit_ratio);
+// ResourceExhausted if the cuts that the disk of `replica` has not reported yet would together pass its
+// overcommit limit. `server_volumes` are the volumes of its server.
+absl::Status CheckUnreportedCuts(const pb::ReplicaLocation& replica,
+                                 const std::vector<SharedVolume>& server_volumes, const Topology& topology,
+                                 double overcommit_ratio);
 
 }  // namespace sidewinder

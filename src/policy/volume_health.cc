@@ -5,6 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "policy/grants.h"
 #include "policy/owner_suspension.h"
+#include "policy/snapshot_catalog.h"
 #include "protocol/disk_serial.h"
 #include "protocol/messages.h"
 
@@ -272,6 +273,7 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
                                   ? DescribeWait(volume, topology, live_status)
                                   : DescribeRepairWait(volume, health));
   DescribeHosts(volume, topology, description);
+  DescribeCatalog(volume, description);
   for (const ReplicaAssessment& replica : health.replicas) {
     Replica& entry = *description.add_replicas();
     DescribeReplica(replica, entry);
@@ -305,6 +307,7 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
     *scrub.mutable_mismatched() = volume.last_scrub().mismatched();
     *scrub.mutable_unreadable() = volume.last_scrub().unreadable();
     scrub.set_mismatch_bytes(volume.last_scrub().mismatch_bytes());
+    *scrub.mutable_snapshots() = volume.last_scrub().snapshots();
   }
   return description;
 }

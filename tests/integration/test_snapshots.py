@@ -4,6 +4,8 @@ import json
 import os
 import re
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import nbd
 import pytest
@@ -14,7 +16,7 @@ from control_helpers import (list_check_codes, list_events, list_replica_servers
 from harness import BUILD_DIRECTORY, REPOSITORY_ROOT, CommandError, connect_nbd, wait_until
 from harness.metrics import scrape_metrics
 from restore_helpers import (check_content, create_written_volume, restore_etcd, save_snapshot,
-                             wait_for_recovery, write_volume)
+                             wait_for_check, wait_for_recovery, write_volume)
 from wire_clients import call_method
 
 PREVIEW_EXECUTABLE = BUILD_DIRECTORY / "bin/sidewinder-snapshot-preview"
@@ -149,6 +151,8 @@ def test_snapshot_and_clone_with_a_frozen_server(preview_cluster):
     contents = create_snapshots(cluster, [])
     cluster.run("fault", "freeze", "server1")
     assert cluster.run_json("snapshot", "create", "first", "vol0")["servers"] == ["server0"]
+    wait_for_check(cluster, "SNAPSHOT_DEGRADED")
+    assert cluster.run_json("status")["degraded_snapshot_count"] == 1
     cluster.run("volume", "create", "child", "--from-snapshot", "vol0@first")
     cluster.wait_until_healthy(["child"])  # Its first owner rebuilds the second replica.
     assert cluster.run_json("volume", "scrub", "child")["mismatch_bytes"] == 0
@@ -156,6 +160,64 @@ def test_snapshot_and_clone_with_a_frozen_server(preview_cluster):
     cluster.run("fault", "clear", "server1")
     wait_until_settled(cluster)
     check_snapshots(cluster, {"first": contents[None]})
+    assert "SNAPSHOT_DEGRADED" not in list_check_codes(cluster)
+
+
+def test_volume_wait_follows_a_revert_that_another_has_replaced(preview_cluster):
+    cluster = preview_cluster
+    contents = create_snapshots(cluster, ["first", "second"])
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "pause", "host0")  # No revert can end.
+    with ThreadPoolExecutor(1) as executor:
+        first_revert = executor.submit(cluster.run, "snapshot", "revert", "vol0@first", "--yes", "--wait")
+        wait_until(lambda: cluster.get_volume("vol0")["revert_snapshot"] == "first", "the revert has started")
+        cluster.run("snapshot", "revert", "vol0@second", "--yes")
+        with pytest.raises(CommandError, match="to snapshot second instead"):
+            first_revert.result()
+    assert cluster.run("volume", "wait", "vol0", "--timeout", "1s", check=False).returncode == 1
+    cluster.run("cluster", "resume", "host0")
+    cluster.run("volume", "wait", "vol0")
+    cluster.attach_volume("vol0")
+    check_content(cluster, contents["second"])
+
+
+def test_scrub_fails_for_a_snapshot_that_no_replica_can_read(start_cluster):
+    cluster = start_cluster(executable=PREVIEW_EXECUTABLE, servers=2, disks_per_server=1, disk_size="256M")
+    old_data = os.urandom(1 << 20)
+    uri = create_written_volume(cluster, old_data)
+    cluster.run("snapshot", "create", "first", "vol0", "--wait")
+    write_volume(uri, os.urandom(1 << 20))
+    assert cluster.run_json("volume", "scrub", "vol0")["snapshots"]["read_bytes"] >= len(old_data)
+    cluster.run("volume", "detach", "vol0")
+    cluster.run("cluster", "stop", "server0", "server1")
+    for server in ("server0", "server1"):
+        path = cluster.directory / server / "data/disk0.img"
+        path.write_bytes(path.read_bytes().replace(old_data[:512], bytes(512)))
+    cluster.run("cluster", "start", "server0", "server1")
+    wait_until_settled(cluster)
+    with pytest.raises(CommandError, match="no replica can read .* of its snapshots"):
+        cluster.run("volume", "scrub", "vol0")
+    wait_for_check(cluster, "SNAPSHOT_DAMAGED")
+    cluster.run("snapshot", "delete", "vol0@first", "--yes")
+    wait_until(lambda: "SNAPSHOT_DAMAGED" not in list_check_codes(cluster), "the check has cleared")
+
+
+def test_concurrent_snapshots_stay_within_the_overcommit_limit(start_cluster):
+    cluster = start_cluster(executable=PREVIEW_EXECUTABLE, servers=2, disks_per_server=1, disk_size="256M",
+                            set=["controller.overcommit_ratio=1"])
+    size = 16 << 20
+    uris = cluster.create_attached_volumes(9, size)
+    for uri in uris.values():
+        write_volume(uri, b"a" * size)
+    wait_until(lambda: cluster.run_json("status")["allocated_bytes"] == 2 * len(uris) * size,
+               "the data is reported")
+    with ThreadPoolExecutor(len(uris)) as executor:
+        results = list(executor.map(partial(cluster.run, "snapshot", "create", "first", check=False), uris))
+    assert all(result.returncode == 0 or "overcommit_ratio=1" in result.stderr for result in results)
+    for uri in uris.values():
+        write_volume(uri, b"b" * size)
+    status = cluster.run_json("status")
+    assert len(uris) * size + status["snapshot_count"] * size <= status["capacity_bytes"] / 2
 
 
 def test_full_disk_refuses_a_snapshot_and_a_deletion_frees_it(start_cluster):

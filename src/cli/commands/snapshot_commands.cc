@@ -1,3 +1,5 @@
+#include "cli/commands/snapshot_commands.h"
+
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -40,18 +42,6 @@ std::string FormatSnapshotServers(const Snapshot& snapshot) {
   return FormatOptionalText(fmt::format("{}", fmt::join(servers, " ")));
 }
 
-// With --wait, updates `snapshot` until it `is_complete`.
-absl::Status WaitForSnapshot(const Arguments& arguments, AdminClient& client, const SnapshotRequest& request,
-                             bool (*is_complete)(const Snapshot&), Snapshot& snapshot) {
-  if (!arguments.IsGiven("--wait") || is_complete(snapshot)) return absl::OkStatus();
-  return WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
-    SW_ASSIGN_OR_RETURN(snapshot, client.Call(&SnapshotStub::GetSnapshot, request));
-    return Progress{.is_complete = is_complete(snapshot),
-                    .description = fmt::format("{} on {}", FormatSnapshotName(snapshot),
-                                               FormatSnapshotServers(snapshot))};
-  });
-}
-
 absl::Status RunSnapshotCreate(const Arguments& arguments, AdminClient& client) {
   if (arguments.GetValues("VOLUME").size() > 1)
     return absl::UnimplementedError("a snapshot of several volumes at one instant is not supported");
@@ -59,8 +49,14 @@ absl::Status RunSnapshotCreate(const Arguments& arguments, AdminClient& client) 
   request.set_name(arguments.GetText("VOLUME"));
   request.set_snapshot(arguments.GetText("NAME"));
   SW_ASSIGN_OR_RETURN(Snapshot snapshot, client.Call(&SnapshotStub::CreateSnapshot, request));
-  const auto is_ready = [](const Snapshot& current) { return current.state() == Snapshot::READY; };
-  SW_RETURN_IF_ERROR(WaitForSnapshot(arguments, client, request, is_ready, snapshot));
+  if (arguments.IsGiven("--wait") && snapshot.state() != Snapshot::READY) {
+    SW_RETURN_IF_ERROR(WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
+      SW_ASSIGN_OR_RETURN(snapshot, client.Call(&SnapshotStub::GetSnapshot, request));
+      return Progress{.is_complete = snapshot.state() == Snapshot::READY,
+                      .description = fmt::format("{} on {}", FormatSnapshotName(snapshot),
+                                                 FormatSnapshotServers(snapshot))};
+    }));
+  }
   return PrintMessage(arguments, snapshot,
                       fmt::format("Created snapshot {} on {}.", FormatSnapshotName(snapshot),
                                   FormatSnapshotServers(snapshot)));
@@ -122,18 +118,30 @@ absl::Status RunSnapshotDelete(const Arguments& arguments, AdminClient& client) 
                            fmt::format("Deleted snapshot {}.", arguments.GetText(kSnapshotArgument)));
 }
 
+absl::Status WaitForRevert(const Arguments& arguments, AdminClient& client, const SnapshotRequest& request) {
+  pb::admin::VolumeRequest query;
+  query.set_name(request.name());
+  pb::admin::Volume volume;
+  SW_RETURN_IF_ERROR(WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
+    SW_ASSIGN_OR_RETURN(volume, client.Call(&AdminStub::GetVolume, query));
+    const bool has_ended = volume.revert_snapshot() != request.snapshot() || !volume.revert_error().empty();
+    return Progress{.is_complete = volume.refreshed() && has_ended,
+                    .description = "reverting " + volume.name()};
+  }));
+  SW_RETURN_IF_ERROR(CheckRevertSucceeded(volume));
+  if (volume.revert_snapshot().empty()) return absl::OkStatus();
+  return absl::AbortedError(fmt::format("a later request reverts volume {} to snapshot {} instead",
+                                        volume.name(), volume.revert_snapshot()));
+}
+
 absl::Status RunSnapshotRevert(const Arguments& arguments, AdminClient& client) {
   SW_ASSIGN_OR_RETURN(
       const SnapshotRequest request,
       ConfirmSnapshotCommand(arguments, client, "a revert destroys the volume's present contents"));
   SW_ASSIGN_OR_RETURN(Snapshot snapshot, client.Call(&SnapshotStub::RevertSnapshot, request));
-  const auto has_ended = [](const Snapshot& current) {
-    return !current.is_revert_target() || !current.revert_error().empty();
-  };
-  SW_RETURN_IF_ERROR(WaitForSnapshot(arguments, client, request, has_ended, snapshot));
-  if (!snapshot.revert_error().empty()) {
-    return absl::FailedPreconditionError(
-        fmt::format("volume {} is partly reverted: {}", snapshot.volume(), snapshot.revert_error()));
+  if (arguments.IsGiven("--wait")) {
+    SW_RETURN_IF_ERROR(WaitForRevert(arguments, client, request));
+    snapshot.clear_is_revert_target();
   }
   return PrintMessage(
       arguments, snapshot,
@@ -223,6 +231,30 @@ void AddCloneOptions(Command& create) {
 }
 
 }  // namespace
+
+absl::Status CheckRevertSucceeded(const pb::admin::Volume& volume) {
+  if (volume.revert_error().empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("volume {} is partly reverted: {}", volume.name(), volume.revert_error()));
+}
+
+std::string FormatSnapshotScrub(const pb::SnapshotScrubResult& result) {
+  if (result.read_bytes() == 0 && result.skipped_count() == 0) return "";
+  return fmt::format("\nCompared {} of snapshots: {} damaged, {} mismatched, {} snapshots skipped.",
+                     FormatSize(result.read_bytes()), FormatSize(result.damaged_bytes()),
+                     FormatSize(result.mismatch_bytes()), result.skipped_count());
+}
+
+std::vector<std::string> ListSnapshotScrubFindings(const pb::SnapshotScrubResult& result) {
+  std::vector<std::string> findings;
+  if (result.unreadable_bytes() > 0)
+    findings.push_back(
+        fmt::format("no replica can read {} of its snapshots", FormatSize(result.unreadable_bytes())));
+  if (result.mismatch_bytes() > 0)
+    findings.push_back(
+        fmt::format("the copies of its snapshots differ in {}", FormatSize(result.mismatch_bytes())));
+  return findings;
+}
 
 void AddSnapshotCommands(Command& root) {
   Command& volume = FindEntryByName(root.subcommands, "volume");

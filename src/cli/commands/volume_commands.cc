@@ -9,6 +9,7 @@
 #include "cli/admin_client.h"
 #include "cli/attachment_output.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/snapshot_commands.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/volume_output.h"
@@ -128,11 +129,13 @@ absl::Status WaitForMove(const Arguments& arguments, AdminClient& client,
     const uint64_t remaining_bytes = SumResyncRemainingBytes(volume);
     return Progress{
         .is_complete = volume.refreshed() &&
+                       (volume.revert_snapshot().empty() || !volume.revert_error().empty()) &&
                        (volume.state() == Volume::HEALTHY || volume.is_only_damaged()) &&
                        std::ranges::none_of(volume.replicas(), &admin::Replica::retiring),
         .remaining_amount = remaining_bytes,
         .description = fmt::format("{}: {} remaining", FormatReplicas(volume), FormatSize(remaining_bytes))};
   }));
+  SW_RETURN_IF_ERROR(CheckRevertSucceeded(volume));
   const auto has_replica_on = [&](const std::string& server) {
     return std::ranges::count(volume.replicas(), server, &admin::Replica::server) > 0;
   };
@@ -189,9 +192,10 @@ absl::Status ScrubVolume(const Arguments& arguments, AdminClient& client) {
   SW_ASSIGN_OR_RETURN(const admin::ScrubReport report, result.get());
   SW_RETURN_IF_ERROR(PrintMessage(
       arguments, report,
-      fmt::format("Compared {}: {} repaired, {} mismatched.", FormatSize(report.compared_bytes()),
-                  FormatSize(report.repaired_bytes()), FormatSize(report.mismatch_bytes()))));
-  std::vector<std::string> findings;
+      fmt::format("Compared {}: {} repaired, {} mismatched.{}", FormatSize(report.compared_bytes()),
+                  FormatSize(report.repaired_bytes()), FormatSize(report.mismatch_bytes()),
+                  FormatSnapshotScrub(report.snapshots()))));
+  std::vector<std::string> findings = ListSnapshotScrubFindings(report.snapshots());
   if (report.unreadable().total_bytes() > 0)
     findings.push_back("no replica can read " + DescribeRanges(report.unreadable()));
   if (report.mismatch_bytes() > 0)

@@ -67,9 +67,35 @@ absl::Status StoreSnapshotRequest(const ControllerContext& context, const admin:
   return AssignSnapshotOwner(context, volume);
 }
 
+// Runs once the request is stored, so that of any two concurrent requests at least one counts the other.
+absl::Status CheckSpaceOfAllCuts(const ControllerContext& context, const pb::VolumeRecord& volume) {
+  if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
+  return context.cache.ReadIndex([&](const FleetIndex& index) {
+    for (const pb::ReplicaLocation* replica : ListKeptReplicas(volume)) {
+      if (index.topology().GetAllocatedBytes(*replica) == 0) continue;
+      SW_RETURN_IF_ERROR(CheckUnreportedCuts(*replica, index.ListServerVolumes(replica->server()),
+                                             index.topology(), context.policy.overcommit_ratio));
+    }
+    return absl::OkStatus();
+  });
+}
+
+// An owner without a replica does not answer, which would name the wrong node.
+std::string DescribeCutFailure(const ControllerContext& context, const pb::VolumeRecord& volume,
+                               const absl::Status& error) {
+  const pb::admin::Volume description = context.cache.ReadIndex([&](const FleetIndex& index) {
+    return DescribeVolume(volume, index.topology(), /*live_status=*/nullptr);
+  });
+  return description.state() == admin::Volume::STALLED && !description.wait_reason().empty()
+             ? fmt::format("{}; the volume is stalled: {}", std::string(error.message()),
+                           description.wait_reason())
+             : std::string(error.message());
+}
+
 // Asks the owner of `volume` once, and updates `volume` with the result.
 absl::Status AttemptCut(const ControllerContext& context, pb::SnapshotRecord snapshot,
                         pb::VolumeRecord& volume) {
+  SW_RETURN_IF_ERROR(CheckSpaceOfAllCuts(context, volume));
   if (volume.is_repair() || volume.transition() != pb::VolumeRecord::NONE) {
     const absl::Status status = DeliverAssignments(context, volume, 1s).status();
     if (!status.ok()) return absl::UnavailableError(status.message());
@@ -157,9 +183,9 @@ absl::StatusOr<pb::VolumeRecord> CutSnapshot(const ControllerContext& context,
   }
   SW_ASSIGN_OR_RETURN(volume, RemoveTemporarySnapshot(context, volume.layout(), request_id));
   if (HasRecordedCut(volume, request_id)) return volume;  // The leader has found the cut.
-  return absl::Status(
-      absl::IsResourceExhausted(error) ? error.code() : absl::StatusCode::kFailedPrecondition,
-      fmt::format("no snapshot of volume {} was created: {}", request.name(), std::string(error.message())));
+  return absl::Status(absl::IsResourceExhausted(error) ? error.code() : absl::StatusCode::kFailedPrecondition,
+                      fmt::format("no snapshot of volume {} was created: {}", request.name(),
+                                  DescribeCutFailure(context, volume, error)));
 }
 
 absl::StatusOr<pb::VolumeRecord> RemoveTemporarySnapshot(const ControllerContext& context,
