@@ -6,6 +6,7 @@ The other server dies at the same time and stays down, so the restarted one answ
 """
 
 import argparse
+import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +16,7 @@ from typing import Optional, Sequence
 from harness import BUILD_DIRECTORY, Cluster, Load
 from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
 from harness.cluster import get_volume_size_gib
-from harness.cpu_usage import read_resident_bytes
+from harness.cpu_usage import read_peak_resident_bytes, read_resident_bytes
 from harness.metrics import scrape_metrics
 from harness.reference_scenario import REFERENCE_BURST_DELAYS
 from harness.timeline import save_timeline
@@ -36,6 +37,8 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--working-set", default="1M", help="mean bytes per volume that requests touch")
     parser.add_argument("--slow-disks", action="store_true",
                         help="the reference tails delay checkpoints until the kill, so the journals grow")
+    parser.add_argument("--full-logs", action="store_true",
+                        help="first fill the checksum logs: a core-minute and 0.5 GiB per disk")
     parser.add_argument("--rounds", type=int, default=3, help="restart count")
     return parser.parse_args(command_line)
 
@@ -46,7 +49,7 @@ def create_volumes(cluster: Cluster, volume_count: int) -> None:
         cluster.create_volume(f"vol{index}", f"{get_volume_size_gib(index)}G")
 
 
-def allocate_replicas(cluster: Cluster, disk_count: int) -> int:
+def allocate_replicas(cluster: Cluster, disk_count: int, fills_logs: bool) -> int:
     """Returns the bytes allocated on SERVER."""
     volumes = cluster.list_volumes().values()
 
@@ -54,12 +57,13 @@ def allocate_replicas(cluster: Cluster, disk_count: int) -> int:
         options = [f"--replica={replica['replica_id']}={volume['size_bytes']}"
                    for volume in volumes for replica in volume["replicas"]
                    if (replica["server"], replica["disk"]) == (SERVER, disk_index)]
+        options += ["--full-log"] if fills_logs else []
         subprocess.run([BUILD_DIRECTORY / "bin/sidewinder-store-benchmark", "allocate", *options,
                         "--directory", data_directory, "--disk", f"disk{disk_index}.img"], check=True)
 
     data_directory = Path(cluster.list_nodes()[SERVER]["data_directory"])
     cluster.run("cluster", "stop", SERVER)
-    with ThreadPoolExecutor(max_workers=8) as executor:
+    with ThreadPoolExecutor(max_workers=len(os.sched_getaffinity(0))) as executor:
         list(executor.map(allocate_disk, range(disk_count)))
     cluster.run("cluster", "start", SERVER)
     cluster.wait_until_healthy()
@@ -74,14 +78,17 @@ def attach_volumes(cluster: Cluster, volume_count: int, host_count: int) -> dict
         return dict(executor.map(attach, range(volume_count)))
 
 
-def kill_servers_under_load(cluster: Cluster, load: Load, arguments: argparse.Namespace) -> None:
+def kill_servers_under_load(cluster: Cluster, load: Load, arguments: argparse.Namespace) -> int:
+    """Returns the most memory that SERVER has had since its start."""
     cluster.wait_until_healthy()
     if arguments.slow_disks:
         cluster.run("fault", "slow", SERVER, *REFERENCE_BURST_DELAYS)
     load.set_rate(arguments.rate)
     time.sleep(arguments.load_seconds)
+    peak_bytes = read_peak_resident_bytes(cluster.list_nodes()[SERVER]["pid"])
     cluster.run("cluster", "kill", PEER_SERVER, SERVER)
     load.set_rate(0)
+    return peak_bytes
 
 
 def measure_restart(cluster: Cluster, load: Load) -> float:
@@ -105,14 +112,16 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     with start_benchmark_cluster(arguments, servers=2, hosts=arguments.hosts, disk_size=DISK_SIZE,
                                  disks_per_server=arguments.disks) as cluster:
         create_volumes(cluster, arguments.volumes)
-        volume_bytes = allocate_replicas(cluster, arguments.disks)
+        volume_bytes = allocate_replicas(cluster, arguments.disks, arguments.full_logs)
         volumes = attach_volumes(cluster, arguments.volumes, arguments.hosts)
         with Load(volumes, rate=0, seed=arguments.seed, working_set=arguments.working_set, prefill=True,
                   zero_fraction=0, threads=arguments.load_threads) as load:
             for index in range(1, arguments.rounds + 1):
                 log_progress(f"restart {index}")
                 load.start_phase(f"restart-{index}")
-                kill_servers_under_load(cluster, load, arguments)
+                peak_bytes = kill_servers_under_load(cluster, load, arguments)
+                summary.add_target(f"before restart {index}: peak memory, MB per TB",
+                                   1e6 * peak_bytes / volume_bytes, 100)
                 seconds = measure_restart(cluster, load)
                 resident_bytes = read_resident_bytes(cluster.list_nodes()[SERVER]["pid"])
                 summary.add_target(f"restart {index}: until all replicas are read, s", seconds, 10)

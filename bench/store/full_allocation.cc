@@ -1,5 +1,7 @@
 #include "bench/store/benchmark_disk.h"
+#include "bench/store/metadata_only_disk.h"
 #include "store/checkpoint.h"
+#include "store/run_concurrently.h"
 
 namespace sidewinder {
 namespace {
@@ -37,26 +39,79 @@ std::vector<ExtentEntry> MakeShuffledEntries(const StoreState& state,
   return entries;
 }
 
-}  // namespace
+struct ReplicaExtent {
+  ReplicaId replica_id = 0;
+  ByteRange range;
+};
 
-void AllocateReplicasFully(const std::filesystem::path& disk_path,
-                           const std::map<ReplicaId, uint64_t>& replica_sizes) {
+Superblock ReadSuperblock(UringEventLoop& loop, Disk& disk) {
+  return GetValueOrThrow(DecodeSuperblock(ReadRange(loop, disk, {0, kHeaderAreaSize}), disk.GetSize()));
+}
+
+std::unique_ptr<Store> MountStoreOrThrow(UringEventLoop& loop, Disk& disk, const Superblock& superblock) {
+  return GetValueOrThrow(AwaitResult<absl::StatusOr<std::unique_ptr<Store>>>(
+      loop, [&](auto done) { MountStore(loop, disk, {superblock.identity.server}, done); }));
+}
+
+// Returns the extents that stay free: with `has_gaps` the first of each sweep group, and otherwise none.
+std::vector<ReplicaExtent> WriteExtentTable(const std::filesystem::path& disk_path,
+                                            const std::map<ReplicaId, uint64_t>& replica_sizes,
+                                            bool has_gaps) {
   const auto loop = GetValueOrThrow(UringEventLoop::Create());
   const auto disk = CreateFileDisk(*loop, GetValueOrThrow(OpenDiskFile(disk_path)));
-  const Superblock superblock =
-      GetValueOrThrow(DecodeSuperblock(ReadRange(*loop, *disk, {0, kHeaderAreaSize}), disk->GetSize()));
+  const Superblock superblock = ReadSuperblock(*loop, *disk);
   // A mount moves the journal's records into a checkpoint.
-  const auto store = GetValueOrThrow(AwaitResult<absl::StatusOr<std::unique_ptr<Store>>>(
-      *loop, [&](auto done) { MountStore(*loop, *disk, {superblock.identity.server}, done); }));
+  const auto store = MountStoreOrThrow(*loop, *disk, superblock);
   if (store->GetUsage().allocated_bytes != 0) throw std::runtime_error("the replicas must hold no data");
 
   StoreState state(*loop, *disk, superblock);
   state.last_checkpoint = ReadLatestCheckpoint(*loop, *disk, superblock);
   ThrowIfError(LoadCheckpoint(state));
-  for (ExtentIndex extent = 0; const ExtentEntry& entry : MakeShuffledEntries(state, replica_sizes))
-    state.extents.table().SetEntry(extent++, entry);
+  std::map<LayerNumber, ReplicaId> replica_ids;
+  for (const auto& [replica_number, replica] : state.replicas)
+    replica_ids[replica.head->number] = replica.replica_id;
+  const uint64_t extent_size = state.layout.extent_size;
+  std::vector<ReplicaExtent> gaps;
+  for (ExtentIndex extent = 0; const ExtentEntry& entry : MakeShuffledEntries(state, replica_sizes)) {
+    if (has_gaps && extent * extent_size % (kBlocksPerSweepGroup * kBlockSize) == 0) {
+      gaps.push_back({replica_ids.at(entry.layer_number), {entry.logical_index * extent_size, extent_size}});
+    } else {
+      state.extents.table().SetEntry(extent, entry);
+    }
+    ++extent;
+  }
   WriteCheckpoint(state, {}, [&] { loop->Stop(); });
   loop->Run();
+  return gaps;
+}
+
+// Writes zeroes to every second block of `extents`. The data is dropped, and the sparse file reads the same.
+void WriteScatteredZeroes(const std::filesystem::path& disk_path, const std::vector<ReplicaExtent>& extents) {
+  const auto loop = GetValueOrThrow(UringEventLoop::Create());
+  MetadataOnlyDisk disk(*loop, CreateFileDisk(*loop, GetValueOrThrow(OpenDiskFile(disk_path))));
+  const auto store = MountStoreOrThrow(*loop, disk, ReadSuperblock(*loop, disk));
+  auto write_block = [&, block = Buffer::AllocateZeroed(kBlockSize)](size_t index, Task done) {
+    const ReplicaExtent& extent = extents[index % extents.size()];
+    store->Write(extent.replica_id, extent.range.offset + index / extents.size() * 2 * kBlockSize, block, {},
+                 [done = std::move(done)](absl::Status status) mutable {
+                   ThrowIfError(status);
+                   done();
+                 });
+  };
+  RunConcurrently(extents.size() * extents.front().range.length / (2 * kBlockSize), 128, write_block,
+                  [&] { loop->Stop(); });
+  loop->Run();
+  for (const ReplicaId replica_id : store->ListReplicas())
+    ThrowIfError(AwaitResult(*loop, [&](auto done) { store->ClearIntent(replica_id, UINT64_MAX, done); }));
+  RunLoopFor(*loop, 8s);  // Until the last checkpoint.
+}
+
+}  // namespace
+
+void AllocateReplicasFully(const std::filesystem::path& disk_path,
+                           const std::map<ReplicaId, uint64_t>& replica_sizes, bool fills_checksum_log) {
+  const std::vector<ReplicaExtent> gaps = WriteExtentTable(disk_path, replica_sizes, fills_checksum_log);
+  if (!gaps.empty()) WriteScatteredZeroes(disk_path, gaps);
 }
 
 }  // namespace sidewinder

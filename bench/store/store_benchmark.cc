@@ -76,6 +76,8 @@ int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactorie
   CLI::App& allocate = *app.add_subcommand("allocate", "Prepares a disk for bench/server_restart.py");
   allocate.add_option("--disk", disk_name, "A stopped server's disk file in --directory")->required();
   allocate.add_option("--replica", replicas, "HEXADECIMAL_ID=BYTES of each replica on the disk");
+  bool fills_checksum_log = false;
+  allocate.add_flag("--full-log", fills_checksum_log, "Also fill the checksum log");
   CLI11_PARSE(app, argument_count, arguments);
   if ((config.load.request_size | config.misalignment) % kSectorSize != 0 || config.volume_size % kMiB != 0) {
     throw std::runtime_error(
@@ -86,7 +88,8 @@ int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactorie
   if (app.got_subcommand("load")) RunLoadBenchmark(config, layouts.at(config.layout));
   if (app.got_subcommand("scale")) RunScaleBenchmark(config);
   if (app.got_subcommand("intent")) RunIntentBenchmark(config);
-  if (allocate.parsed()) AllocateReplicasFully(config.directory / disk_name, ParseReplicaSizes(replicas));
+  if (allocate.parsed())
+    AllocateReplicasFully(config.directory / disk_name, ParseReplicaSizes(replicas), fills_checksum_log);
   return 0;
 } catch (const std::runtime_error& error) {
   std::cerr << "error: " << error.what() << "\n";

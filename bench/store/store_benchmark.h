@@ -33,9 +33,10 @@ void RunIntentBenchmark(const StoreBenchmarkConfig& config);
 
 // Marks every extent of the empty replicas on a stopped server's disk as allocated and valid, by writing the
 // extent table directly. They are unprotected, and still read as zeroes, provided that the file never held
-// data.
+// data. With `fills_checksum_log`, one extent of each sweep group is instead allocated by scattered writes of
+// zeroes, which are as many as the disk has extents. That leaves the checksum log at its steady length.
 void AllocateReplicasFully(const std::filesystem::path& disk_path,
-                           const std::map<ReplicaId, uint64_t>& replica_sizes);
+                           const std::map<ReplicaId, uint64_t>& replica_sizes, bool fills_checksum_log);
 
 // Parses the command line, and returns the exit status.
 int RunStoreBenchmark(int argument_count, char** arguments, const LayoutFactories& layouts);
