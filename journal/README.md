@@ -51,6 +51,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Which repair goes first, and from which source](repair-order.md)
 - [A server that returns during its rebuild, and maintenance](server-return.md)
 - [Copies on a host's link, and on a disk of unknown bandwidth](host-link-limit.md)
+- [Moves and imports at the disk's speed](bulk-copies.md)
 - [Outages of name resolution](name-resolution.md)
 - [Guest latency during a resync storm](resync-latency.md)
 - [Pacing resyncs, guests and long requests](resync-pacing.md)

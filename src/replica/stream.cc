@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "protocol/messages.h"
 #include "replica/store_operation.h"
 
 namespace sidewinder {
@@ -126,7 +127,10 @@ void Stream::ReleaseResync() {
 }
 
 void Stream::AnswerAcquireRequests() {
-  for (const FrameHeader& request : std::exchange(acquire_requests_, {})) reply_handler_(request, Buffer());
+  pb::AcquireResyncReply reply;
+  reply.set_background_fraction(disk_.group.GetBackgroundFraction());
+  for (const FrameHeader& request : std::exchange(acquire_requests_, {}))
+    reply_handler_(request, SerializeMessage(reply));
 }
 
 bool Stream::PollResyncActivity() {

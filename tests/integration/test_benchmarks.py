@@ -6,6 +6,7 @@ import tempfile
 import pytest
 
 import block_status
+import bulk_copy
 import burst
 import chaos
 import cpu_cost
@@ -153,6 +154,12 @@ def test_full_volumes_measures_both_layouts(tmp_path):
     for case in cases:
         assert table.samples[f"{case}, share of raw"]["sidewinder"][0] > 0
         assert table.samples[f"{case}, device operations"]["sidewinder"][0] > 0
+
+
+def test_bulk_copies_keep_the_data():
+    table = bulk_copy.run_benchmark(bulk_copy.parse_arguments("--rounds 1 --data-mib 32 --sparse".split()))
+    for case in ("import with nbdcopy", "import with qemu-img", "move"):
+        assert table.samples[f"{case}, share of raw"]["current"][0] > 0
 
 
 def test_cpu_cost_measures_the_build_and_the_floor():

@@ -36,7 +36,11 @@ void AdmissionLease::SendRequest(int copy_count) {
                     scope_.Bind([this](const FrameHeader&, const Frame& reply) {
                       is_request_outstanding_ = false;
                       grant_time_.reset();
-                      if (IsSuccessful(reply)) grant_time_ = context_.clock.GetTime();
+                      if (!IsSuccessful(reply)) return;
+                      grant_time_ = context_.clock.GetTime();
+                      pb::AcquireResyncReply grant;
+                      if (ParseMessage(reply.payload, grant))
+                        background_fraction_ = grant.background_fraction();
                     }));
 }
 

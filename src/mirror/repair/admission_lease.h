@@ -17,6 +17,8 @@ class AdmissionLease {
   bool AcquireAdmission();
   // Also withdraws a request.
   void ReleaseAdmission();
+  // Of the target's server at the last grant, or 0 if it stated none.
+  double background_fraction() const { return background_fraction_; }
 
  private:
   void SendRequest(int copy_count);
@@ -26,6 +28,7 @@ class AdmissionLease {
   int requested_copy_count_ = 0;
   bool is_request_outstanding_ = false;
   std::optional<MonotonicTime> grant_time_;
+  double background_fraction_ = 0;
   CallbackScope scope_;
 };
 

@@ -7,13 +7,6 @@ namespace {
 
 using SectorState = ReplicaDifference::SectorState;
 
-// Within the background credits, so that a copy is never queued on the host, where a guest write could
-// overtake it.
-constexpr int kMaxOutstandingCopies = 64;
-constexpr uint64_t kMaxOutstandingBytes = kMiB;
-// The window is refilled once a quarter of it is free, so that small copies share messages and wake-ups.
-constexpr int kRefillCopyCount = kMaxOutstandingCopies * 3 / 4;
-constexpr uint64_t kRefillByteCount = kMaxOutstandingBytes * 3 / 4;
 constexpr Duration kFailedPassDelay = 250ms;
 constexpr Duration kBlockedPassDelay = 10s;
 // A source that has been unavailable or failed every read for this long no longer holds up what another
@@ -39,7 +32,7 @@ void BlockCopier::ResumeTargetReads() {
 }
 
 void BlockCopier::StartCopies() {
-  if (is_paused_ || outstanding_count_ > kRefillCopyCount || outstanding_bytes_ > kRefillByteCount) return;
+  if (is_paused_ || !window_.NeedsRefill()) return;
   target_.difference.PruneDisputedBlocks();
   if (context_.replicas.GetMask(&Replica::IsReadable) == 0 || target_.role() != ReplicaRole::kTarget ||
       !target_.link.IsOpen())
@@ -48,13 +41,13 @@ void BlockCopier::StartCopies() {
           context_.environment.copy_pacer.GetResumeTime() - context_.environment.loop.GetTime();
       delay > 0s)
     return context_.clock.WakeAfter(delay);
-  while (outstanding_count_ < kMaxOutstandingCopies && outstanding_bytes_ < kMaxOutstandingBytes) {
+  while (!window_.IsFull()) {
     const std::optional<ByteRange> range = SelectNextRange();
     if (!range) return;
-    ++outstanding_count_;
-    outstanding_bytes_ += range->length;
-    ReadNextSource(std::make_shared<Copy>(
-        Copy{*range, write_path_.StartCapture(*range, context_.replicas.GetRequiredMask())}));
+    window_.AddCopy(range->length);
+    ReadNextSource(
+        std::make_shared<Copy>(Copy{*range, context_.clock.GetTime(),
+                                    write_path_.StartCapture(*range, context_.replicas.GetRequiredMask())}));
   }
 }
 
@@ -121,7 +114,7 @@ void BlockCopier::ReadNextSource(const std::shared_ptr<Copy>& copy) {
         }
         failure_start_times_.erase(copy->source_ids.back());
         context_.environment.copy_pacer.RecordReply(copy->range.length, content->receive_duration,
-                                                    context_.environment.loop.GetTime());
+                                                    context_.environment.loop.GetTime(), window_.priority());
         if (content->has_failed_writes) {
           CountRareBranch("mirror.failed_write_copied");
           context_.divergence.AddUnsettledRange(copy->range);
@@ -209,6 +202,10 @@ void BlockCopier::FetchSourceAllocation(const std::shared_ptr<Copy>& copy) {
 void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   const ByteRange range = copy->range;
   if (copy->capture->has_failed_write() || !target_.link.IsOpen()) return AbandonCopy(range);
+  if (MustWaitForCredit(range)) {
+    CountRareBranch("mirror.copy_waits_for_credit");
+    return unsent_copies_.push_back(copy);
+  }
   if (!copy->allocated_ranges && ElideZeroes(copy->content.data).empty()) return FetchSourceAllocation(copy);
   const std::vector<ByteRange> unknown_sectors = FindDamagedSectors(*copy, SectorState::kUnknown);
   const pb::OpenReply& open_reply = target_.open_state.reply();
@@ -278,27 +275,45 @@ bool BlockCopier::SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, 
   header.flags = flags;
   if (!target_.link.HasCredit(header)) return false;
   ++copy->outstanding_write_count;
+  ++outstanding_write_count_;
   // The callback outlives the copier, because a failure must still make the blocks dirty.
-  target_.link.Send(header, data,
-                    [&context = context_, &target = target_, finish_copy = scope_.Bind([this, copy] {
-                      --copy->outstanding_write_count;
-                      if (copy->outstanding_write_count == 0) FinishCopy(copy->range);
-                    })](const FrameHeader& request, const Frame& write_reply) mutable {
-                      if (IsSuccessful(write_reply)) {
-                        target.difference.AddCopiedBytes(request.length);
-                        context.counters.resync_copied_bytes += request.length;
-                      } else {
-                        target.difference.AddDirtyRange(request.range());
-                        target.link.Disconnect(GetReplyStatus(write_reply));
-                      }
-                      finish_copy();
-                    });
+  target_.link.Send(
+      header, data,
+      [&context = context_, &target = target_, finish_write = scope_.Bind([this, copy](bool is_successful) {
+        FinishWrite(*copy, is_successful);
+      })](const FrameHeader& request, const Frame& write_reply) mutable {
+        if (IsSuccessful(write_reply)) {
+          target.difference.AddCopiedBytes(request.length);
+          context.counters.resync_copied_bytes += request.length;
+        } else {
+          target.difference.AddDirtyRange(request.range());
+          target.link.Disconnect(GetReplyStatus(write_reply));
+        }
+        finish_write(IsSuccessful(write_reply));
+      });
   return true;
 }
 
+bool BlockCopier::MustWaitForCredit(ByteRange range) const {
+  return outstanding_write_count_ > 0 && target_.link.IsOpen() &&
+         !target_.link.HasCredit(
+             {.type = FrameType::kWrite, .flags = kBackgroundFlag, .length = range.length});
+}
+
+void BlockCopier::FinishWrite(Copy& copy, bool is_successful) {
+  --outstanding_write_count_;
+  while (!unsent_copies_.empty() && !MustWaitForCredit(unsent_copies_.front()->range)) {
+    const std::shared_ptr<Copy> next_copy = std::move(unsent_copies_.front());
+    unsent_copies_.pop_front();
+    WriteContent(next_copy);
+  }
+  if (--copy.outstanding_write_count > 0) return;
+  if (is_successful) window_.RecordLatency(copy.range.length, context_.clock.GetTime() - copy.start_time);
+  FinishCopy(copy.range);
+}
+
 void BlockCopier::FinishCopy(ByteRange range) {
-  --outstanding_count_;
-  outstanding_bytes_ -= range.length;
+  window_.RemoveCopy(range.length);
   StartCopies();
   if (IsIdle()) context_.clock.WakeNow();
 }

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <deque>
+
 #include "mirror/io/partial_read.h"
 #include "mirror/io/write_path.h"
+#include "mirror/repair/copy_window.h"
 
 namespace sidewinder {
 
@@ -26,17 +29,19 @@ class BlockCopier {
   void StartCopies();
   // While it is paused, no further copy starts. StartCopies continues after the pause.
   void SetPaused(bool is_paused) { is_paused_ = is_paused; }
+  void SetBackgroundFraction(double fraction) { window_.SetBackgroundFraction(fraction); }
   // Returns the readable replica of `mask` that a copy should read first, or null.
   Replica* SelectSource(ReplicaMask mask) const;
   // Continues the copies that wait for writes to the target. Call it at each wake-up.
   void ResumeTargetReads();
-  bool IsIdle() const { return outstanding_count_ == 0; }
+  bool IsIdle() const { return window_.IsEmpty(); }
   // True, with a wake-up for the next attempt, while every dirty block waits for a guest or an operator.
   bool IsBlocked() const;
 
  private:
   struct Copy {
     ByteRange range;
+    MonotonicTime start_time;
     std::shared_ptr<WriteCapture> capture;
     std::vector<ReplicaId> source_ids;  // Those that `content` includes.
     PartialData content;
@@ -61,6 +66,8 @@ class BlockCopier {
   uint64_t GetCopySequence() const;
   // Returns false if the target has no credit.
   bool SendWrite(const std::shared_ptr<Copy>& copy, ByteRange range, const Buffer& data, uint8_t flags);
+  bool MustWaitForCredit(ByteRange range) const;
+  void FinishWrite(Copy& copy, bool is_successful);
   void AbandonCopy(ByteRange range);
   void FinishCopy(ByteRange range);
 
@@ -69,8 +76,11 @@ class BlockCopier {
   Replica& target_;
   uint64_t next_offset_ = 0;
   bool is_copying_discards_ = false;
-  int outstanding_count_ = 0;
-  uint64_t outstanding_bytes_ = 0;
+  CopyWindow window_;
+  int outstanding_write_count_ = 0;
+  // Copies that have been read, and wait for the credit that the outstanding writes hold. A write must not be
+  // queued on the host, where a guest write could overtake it.
+  std::deque<std::shared_ptr<Copy>> unsent_copies_;
   bool is_paused_ = false;
   std::map<ReplicaId, MonotonicTime> last_failure_times_;  // Of the reads from each source.
   MonotonicTime next_pass_time_;

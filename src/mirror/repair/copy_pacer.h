@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <mutex>
 
 #include "base/time.h"
@@ -14,13 +15,17 @@ namespace sidewinder {
 class CopyPacer {
  public:
   // Takes a read reply of `byte_count` bytes, whose first byte arrived `receive_duration` before its last.
-  void RecordReply(uint64_t byte_count, Duration receive_duration, MonotonicTime current_time) {
+  // A CopyWindow's `priority` shortens the pause, to nothing at 1.
+  void RecordReply(uint64_t byte_count, Duration receive_duration, MonotonicTime current_time,
+                   double priority = 0) {
     receive_duration = std::min<Duration>(receive_duration, Duration(1s) * byte_count / kMinLinkBandwidth);
     const std::lock_guard lock(mutex_);
     // Replies on different connections overlap, and the overlap counts once.
     const MonotonicTime start_time = std::max(current_time - receive_duration, last_reply_time_);
     if (start_time >= current_time) return;
-    resume_time_ = std::max(resume_time_, start_time) + kPeriodPerReceiveTime * (current_time - start_time);
+    resume_time_ = std::max(resume_time_, start_time) +
+                   std::chrono::round<Duration>(std::lerp(kPeriodPerReceiveTime, 1, priority) *
+                                                (current_time - start_time));
     last_reply_time_ = current_time;
   }
 

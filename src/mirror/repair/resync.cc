@@ -116,6 +116,7 @@ void Resync::TransferBlocks() {
   // limit.
   target_.difference.SetAwaitingAdmission(!was_admitted_ && target_.ejections.was_slow());
   copier_.SetPaused(!is_admitted);
+  copier_.SetBackgroundFraction(admission_.background_fraction());
   if (comparison_) comparison_->SetPaused(!is_admitted);
   if (!is_admitted) return;
   if (comparison_) comparison_->StartHashing();
