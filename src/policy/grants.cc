@@ -55,6 +55,13 @@ absl::Status CheckMembers(const pb::VolumeRecord& volume, const pb::MembershipRe
           fmt::format("replica_id={:016x} of volume {} was removed or declared lost", replica_id,
                       volume.layout().name()));
     }
+    // After a restore of etcd, its label could repeat the revert over a guest's later writes.
+    if (!IsInSync(volume.membership(), replica_id) &&
+        ContainsId(volume.catalog().revert_label_replica_ids(), replica_id)) {
+      return absl::UnavailableError(
+          fmt::format("the label of replica_id={:016x} of volume {} still names a revert", replica_id,
+                      volume.layout().name()));
+    }
   }
   return absl::OkStatus();
 }

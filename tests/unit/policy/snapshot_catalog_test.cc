@@ -1,4 +1,5 @@
 #include "base/units.h"
+#include "policy/grants.h"
 #include "policy/layout_changes.h"
 #include "policy/redundancy.h"
 #include "policy/repair_planner.h"
@@ -306,6 +307,27 @@ TEST_F(SnapshotCatalogTest, RevertBlocksGuestsUntilNoMembersLabelNamesIt) {
   }
   AttachTestHost(volume_, "host0");
   EXPECT_THAT(BeginRevert(volume_, 1, kTestTime).ToString(), HasSubstr("is attached to host0"));
+}
+
+// Otherwise a restore of etcd from that replica would repeat the revert, over a guest's later writes.
+TEST_F(SnapshotCatalogTest, ReplicaRejoinsOnlyOnceItsLabelNamesNoRevert) {
+  AddSnapshot(1, {1, 2});
+  ASSERT_TRUE(BeginRevert(volume_, 1, kTestTime).ok());
+  AttachTestHost(volume_, "host0", AttachKind::kRepair);
+  const auto store_members = [&](uint64_t proposal_number, std::vector<ReplicaId> replica_ids) {
+    return StoreMembership(volume_, "host0",
+                           MakeMembership(volume_.generation(), proposal_number, replica_ids));
+  };
+  ASSERT_TRUE(store_members(10, {1}).ok());
+  FinishRevertCopy(volume_, kTestTime);
+  IdList labelled_ids;
+  labelled_ids.Add(1);
+  RecordRevertLabels(volume_, labelled_ids);
+  ASSERT_FALSE(IsBeingReverted(volume_));
+  EXPECT_TRUE(absl::IsUnavailable(store_members(11, {1, 2})));
+  labelled_ids.Add(2);
+  RecordRevertLabels(volume_, labelled_ids);
+  EXPECT_TRUE(store_members(11, {1, 2}).ok());
 }
 
 TEST_F(SnapshotCatalogTest, RestoreTakesNoOrderFromAHostsLayout) {
