@@ -23,8 +23,10 @@ constexpr uint64_t kLowCheckDivisor = 8;
 
 // Reserved with each operation for the headers that the store may add, and refunded if unused.
 constexpr uint64_t kMaxOverheadBytes = 2 * kBlockSize;
-// The same for this many further layers: a read finds out only from a layer's data what that layer inherits.
-constexpr uint64_t kExtraLayerCount = 3;
+// The same for each layer that a read can visit, since only a layer's data shows what that layer inherits. An
+// operation reserves at most this share of a second's budget for that, which bounds the loss of pace.
+constexpr double kMaxLayerShare = 0.5;
+constexpr uint64_t kMinExtraLayerCount = 3;  // On a disk with layers.
 // The first operations after a pause may each pad a unit of the largest disks.
 constexpr uint64_t kInitialDeferredBytes = 128 * kKiB;
 constexpr Duration kDeferredPeakLifetime = 2s;
@@ -84,14 +86,15 @@ bool BackgroundLimiter::TryStartMergeStep() {
 }
 
 bool BackgroundLimiter::TryReserveOperation(uint64_t byte_count) {
-  if (retry_timer_.IsPending() ||
-      reserved_bytes_ > kMaxOutstandingShare * std::min(GetDiskLimit(), GetServerLimit())) {
-    return false;
-  }
+  if (retry_timer_.IsPending()) return false;
+  const uint64_t limit = std::min(GetDiskLimit(), GetServerLimit());
+  if (reserved_bytes_ > kMaxOutstandingShare * limit) return false;
   if (loop_.GetTime() >= peak_expiry_time_) peak_deferred_bytes_ = kInitialDeferredBytes;
-  const uint64_t layer_bytes = snapshots_ != nullptr && snapshots_->HasLayers()
-                                   ? kExtraLayerCount * (std::min(byte_count, kMaxDataLength) + kBlockSize)
+  const uint64_t layer_count = snapshots_ != nullptr && snapshots_->HasLayers()
+                                   ? std::max(snapshots_->GetMaxAncestorCount(), kMinExtraLayerCount)
                                    : 0;
+  const uint64_t layer_bytes = std::min<uint64_t>(
+      layer_count * (std::min(byte_count, kMaxDataLength) + kBlockSize), kMaxLayerShare * limit);
   const uint64_t reserved_bytes = byte_count + kMaxOverheadBytes + peak_deferred_bytes_ + layer_bytes;
   if (const Duration delay = TryReserveBudgets(reserved_bytes); delay > 0s) {
     retry_timer_.Start(delay + Duration(loop_.GenerateRandom() % kMaxRetryJitter.count()),

@@ -13,8 +13,8 @@ constexpr size_t kMaxCopyCount = SnapshotStore::kMaxAncestorCount + 16;
 constexpr size_t kMaxListedDamageCount = 256;
 // A backfill leaves the rest of the disk to guests.
 constexpr uint64_t kMaxFillUsagePercent = 95;
-// Above a base, overwrites allocate again, and no controller has checked the space for that.
-constexpr uint64_t kMaxBaseUsagePercent = 85;
+// Above a seal, overwrites allocate again, and a host can send one that no controller has ordered.
+constexpr uint64_t kMaxSealUsagePercent = 85;
 
 SnapshotLabel MakeSnapshotLabel(const pb::SnapshotDescription& description) {
   return {description.snapshot_id(), description.size_bytes(), description.SerializeAsString()};
@@ -211,7 +211,7 @@ absl::Status SnapshotTable::CheckDiskRequest(ReplicaId replica_id, const Frame& 
         fmt::format("the payload of {} bytes is not a SnapshotDescription of at most {} bytes",
                     request.payload.size(), SnapshotStore::kMaxLabelMetadataSize));
   }
-  if (description.is_backfill_base()) SW_RETURN_IF_ERROR(CheckUsage(kMaxBaseUsagePercent));
+  SW_RETURN_IF_ERROR(CheckUsage(kMaxSealUsagePercent));
   // The host reports a refusal as permanent.
   return SetRefusal(snapshots_.CheckNewSnapshot(replica_id), true);
 }

@@ -2,6 +2,15 @@
 
 namespace sidewinder {
 
+size_t LayerTree::GetMaxAncestorCount() const {
+  if (max_ancestor_count_) return *max_ancestor_count_;
+  size_t max_count = 0;
+  for (const auto& [number, layer] : layers_) {
+    if (layer.children.empty()) max_count = std::max(max_count, layer.CountAncestors());
+  }
+  return max_ancestor_count_.emplace(max_count);
+}
+
 Layer* LayerTree::FindLayer(LayerNumber number) {
   const auto position = layers_.find(number);
   return position == layers_.end() ? nullptr : &position->second;
@@ -26,6 +35,7 @@ Layer& LayerTree::FindOrAddLayer(LayerNumber number, Layer* parent) {
   const auto [position, is_new] = layers_.try_emplace(number);
   Layer& layer = position->second;
   if (!is_new) return layer;
+  max_ancestor_count_.reset();
   layer.number = number;
   layer.tree_number = parent == nullptr ? number : parent->tree_number;
   layer.parent = parent;
@@ -52,6 +62,7 @@ void LayerTree::RemoveLayer(Layer& layer) {
     std::erase(layer.parent->children, &layer);
     std::ranges::copy(layer.children, std::back_inserter(layer.parent->children));
   }
+  max_ancestor_count_.reset();
   layers_.erase(LayerNumber{layer.number});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <tuple>
 
 #include "absl/container/btree_set.h"
@@ -47,6 +48,8 @@ class LayerTree {
   const std::map<LayerNumber, Layer>& layers() const { return layers_; }
   const absl::btree_set<LayerNumber>& deleted_numbers() const { return deleted_numbers_; }
   size_t GetSnapshotCount() const { return snapshots_.size(); }
+  // The most ancestors of any layer. It is computed again only after a layer was added or removed.
+  size_t GetMaxAncestorCount() const;
 
   // Both return null if there is none.
   Layer* FindLayer(LayerNumber number);
@@ -66,6 +69,7 @@ class LayerTree {
   std::map<LayerNumber, Layer> layers_;
   absl::btree_set<LayerNumber> deleted_numbers_;
   absl::btree_set<SnapshotEntry> snapshots_;  // During a replay, two layers may have the same snapshot id.
+  mutable std::optional<size_t> max_ancestor_count_;
 };
 
 pb::Layer EncodeLayer(const Layer& layer);

@@ -58,6 +58,7 @@ class LayeredSnapshotStore final : public SnapshotStore {
   bool HasLayers() const override {
     return state_.layers.GetSnapshotCount() > 0 || !state_.layers.deleted_numbers().empty();
   }
+  size_t GetMaxAncestorCount() const override { return state_.layers.GetMaxAncestorCount(); }
   LayerUsage GetLayerUsage() const override;
   uint64_t GetInheritedBytes(ReplicaId replica_id) const override;
   void SetMergePacer(MergePacer& pacer) override { merger_.SetPacer(pacer); }

@@ -139,6 +139,8 @@ class SnapshotStore {
 
   // True if a layer may inherit from another. Takes constant time, unlike GetLayerUsage.
   virtual bool HasLayers() const = 0;
+  // The most layers below its own that a read of this disk can visit.
+  virtual size_t GetMaxAncestorCount() const = 0;
   virtual LayerUsage GetLayerUsage() const = 0;
   // The extents of the replica's ancestors, which Store::GetAllocatedBytes omits. Requires that it exists.
   virtual uint64_t GetInheritedBytes(ReplicaId replica_id) const = 0;

@@ -215,6 +215,22 @@ PLANTED_BUGS = {
     "snapshot_offset_includes_unwritten_parts": Substitution(
         "mirror/snapshots/snapshot_transfer.cc", "if (!steps_.empty()) return steps_.begin()->first;", ""
     ),
+    "merge_without_first_checkpoint": Substitution(
+        "store/layer_merge.cc",
+        "context_.checkpoints.AwaitCheckpoint([this] { StartPass(",
+        "timer_.Start(0s, [this] { StartPass(",
+    ),
+    "merge_without_checkpoint_before_zero_bits": Substitution(
+        "store/layer_merge.cc",
+        "context_.checkpoints.AwaitCheckpoint([this] { MoveZeroBits(0); })",
+        "MoveZeroBits(0)",
+    ),
+    "merge_without_last_checkpoint": Substitution(
+        "store/layer_merge.cc", "if (next_offset == 0)", "if (true)"
+    ),
+    "merge_overwrites_pending_write": Substitution(
+        "store/layer_merge.cc", "handle.order.HasOverlap(sector) ?", "false ?"
+    ),
 }
 
 
@@ -223,7 +239,10 @@ def find_failure(builder: VariantBuilder, bug: Substitution, seed_count: int, jo
     seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
     if "snapshot" in bug.path:
         seed_options.append("--snapshots")
-    for target, options in ("sidewinder-simulate", seed_options), ("mirror_test", []), ("policy_test", []):
+    runs = [("sidewinder-simulate", seed_options), ("mirror_test", []), ("policy_test", [])]
+    if "layer" in bug.path:
+        runs = [("store_test", ["--gtest_filter=*LayerCrash*"])]
+    for target, options in runs:
         command = [builder.build_variant(target, [bug]), *options]
         for line in subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines():
             if "FAILED" in line:

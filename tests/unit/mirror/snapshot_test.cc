@@ -317,6 +317,71 @@ TEST_F(SnapshotScenario, RebuiltReplicasOfCloneAreIndependentAndComplete) {
   CheckStoredReplicas(world_, {kVolumeId, kCloneId});
 }
 
+// A disk of this size has units of 16 KiB.
+class DeepSnapshotScenario : public SnapshotScenario {
+ protected:
+  DeepSnapshotScenario()
+      : SnapshotScenario(
+            {.disk_bytes_per_second = 100 * kMiB, .medium = {.size = 2560 * kGiB, .garbage_offset = kMiB}}) {}
+};
+
+// Each layer has every unit, and inherits three of its four blocks. The world checks the background limit.
+TEST_F(DeepSnapshotScenario, ReadsThroughEveryLayerStayWithinBackgroundLimit) {
+  WriteMebibytes(0, 1);
+  for (int layer_index = 0; layer_index < 32; ++layer_index) {
+    CreateSnapshot();
+    for (uint64_t offset = 0; offset < kMiB; offset += 16 * kKiB) Write({offset, kBlockSize});
+  }
+  world_.RunFor(60s);  // For a checkpoint.
+  server0_.Crash();
+  server0_.Start();
+  WaitUntilSettled();
+  EXPECT_EQ(ScrubSnapshots().skipped_count(), 0);
+}
+
+class FullDiskSnapshotScenario : public SnapshotScenario, public testing::WithParamInterface<int> {
+ protected:
+  FullDiskSnapshotScenario()
+      : SnapshotScenario({.seed = static_cast<uint64_t>(GetParam()),
+                          .medium = {.size = 64 * kMiB, .garbage_offset = kMiB}}) {}
+};
+
+// The parameter selects the order of the deletions.
+TEST_P(FullDiskSnapshotScenario, DeletionsInAnyOrderReturnAllSpace) {
+  SeededRandom& random = world_.scheduler().random();
+  WriteMebibytes(0, 8);
+  const uint64_t head_bytes = GetDiskReport(server0_).allocated_bytes();
+  std::vector<SnapshotId> snapshot_ids;
+  for (int index = 0; index < 3; ++index) {
+    snapshot_ids.push_back(CreateSnapshot());
+    for (int count = 0; count < 12; ++count)
+      Write({random.DrawIndex(7 * kMiB / kSectorSize) * kSectorSize, 9 * kSectorSize});
+  }
+  ExpectCompleteCopies();
+  for (int index = 0; index < GetParam(); ++index) std::ranges::next_permutation(snapshot_ids);
+  for (const SnapshotId snapshot_id : snapshot_ids) {
+    server0_.FillDisk(0);
+    const uint64_t capacity_bytes = GetDiskReport(server0_).capacity_bytes();
+    ASSERT_TRUE(
+        world_.WaitUntil([&] { return GetDiskReport(server0_).allocated_bytes() == capacity_bytes; }));
+    tracker_.DeleteSnapshot(snapshot_id);
+    ExpectCompleteCopies();
+    EXPECT_TRUE(world_.WaitUntil([&] {
+      const pb::DiskReport report = GetDiskReport(server0_);
+      return report.snapshots().deleted_layer_count() == 0 && report.allocated_bytes() < capacity_bytes;
+    }));
+    server0_.LosePower();
+    server0_.Start();  // Also deletes the filler.
+    WaitUntilSettled();
+    world_.RunFor(10s);
+    tracker_.CheckCopies();
+  }
+  EXPECT_EQ(GetDiskReport(server0_).allocated_bytes(), head_bytes);
+  ExpectEqualReplicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachOrder, FullDiskSnapshotScenario, testing::Range(0, 6));
+
 class ThreeReplicaSnapshotScenario : public SnapshotScenario {
  protected:
   ThreeReplicaSnapshotScenario() : SnapshotScenario({.server_count = 4, .three_replica_volume_count = 1}) {}

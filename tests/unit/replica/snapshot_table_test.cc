@@ -138,6 +138,19 @@ TEST_F(SnapshotFrameTest, ReportSummarizesCopies) {
   EXPECT_EQ(server_.service().ListReplicas().front().snapshots_size(), 3);
 }
 
+// No controller has ordered these snapshots, or checked the space for them.
+TEST(SnapshotSpaceTest, SealsOfOneHostCannotFillDisk) {
+  TestServer server({.disk_size = 64 * kMiB});
+  const std::unique_ptr<TestClient> client = server.OpenNewReplica(1);
+  SnapshotId snapshot_id = 0;
+  do {
+    for (uint64_t offset = 0; offset < 2 * kMiB; offset += kMaxDataLength)
+      ASSERT_EQ(client->GetRequestStatus(MakeWriteRequest({offset, kMaxDataLength}, 1)), FrameStatus::kOk);
+  } while (client->GetRequestStatus(MakeSealRequest(++snapshot_id)) == FrameStatus::kOk);
+  const pb::DiskReport report = server.service().GetReport();
+  EXPECT_NEAR(report.allocated_bytes(), 0.85 * report.capacity_bytes(), 2 * kMiB);
+}
+
 TEST_F(SnapshotFrameTest, MalformedRequestsChangeNothing) {
   Frame oversized = MakeSealRequest(7);
   oversized.payload = Buffer::AllocateZeroed(kKiB);
