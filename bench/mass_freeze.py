@@ -3,16 +3,19 @@
 
 import argparse
 import time
+from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import NamedTuple, Optional, Sequence
 
 from harness import LoadReport
+from harness.background_limit import add_limit_requirements, sample_servers
 from harness.benchmark import Summary, create_argument_parser, log_progress
 from harness.cluster import JsonObject
 from harness.metrics import scrape_metrics
 from harness.phase_meter import PhaseMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
                                         add_scenario_arguments, describe_scenario, start_reference_scenario)
+from harness.snapshot_rotation import SnapshotRotation
 from harness.time_breakdown import add_event_times, add_phase_usage, read_event_times
 from harness.timeline import save_timeline
 
@@ -45,6 +48,8 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
                         help="a resync that takes longer ends at --rate, still with slow survivors")
     parser.add_argument("--control-plane-down", action="store_true",
                         help="the controller and etcd are down from the freeze until the thaw")
+    parser.add_argument("--snapshots", type=int, default=0,
+                        help="snapshots per volume, which are replaced in turn during the run")
     return parser.parse_args(command_line)
 
 
@@ -175,6 +180,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     with start_reference_scenario(arguments, idle_volumes=idle_count,
                                   read_only_volumes=read_only_count) as scenario:
         cluster, load = scenario.cluster, scenario.load
+        rotation = SnapshotRotation(cluster, list(scenario.volumes), arguments.snapshots)
         meter = PhaseMeter(cluster, [load])
         meter.start_phase("initial")
         time.sleep(arguments.steady_seconds)
@@ -182,7 +188,10 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
             meter.start_phase("burst")
             start_survivor_burst(scenario, arguments)
         violations = freeze_shared_server(scenario, meter, arguments)
-        resync = wait_for_resync(scenario, meter, arguments)
+        with ExitStack() as stack:
+            samples = stack.enter_context(sample_servers(scenario)) if arguments.snapshots else {}
+            resync = wait_for_resync(scenario, meter, arguments)
+            rotation.stop_and_wait(arguments.heal_timeout_seconds)
         for server in scenario.peer_servers:
             cluster.run("fault", "clear", server)
         meter.start_phase("healthy")
@@ -215,6 +224,9 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
         summary.add_rate_target(phase, meter.phases[phase].goodput_iops,
                                 arguments.rate * (arguments.burst_factor if arguments.survivor_burst else 1))
     add_state_requirements(summary, scenario, violations, ejections)
+    if arguments.snapshots:
+        rotation.add_results(summary)
+        add_limit_requirements(summary, samples, shared_server["bandwidth_bytes_per_second"])
     summary.add_requirement("automatic moves", move_count)
     if arguments.survivor_burst:
         summary.add_figure("from the thaw until the burst ends, s", resync.burst_seconds)

@@ -17,12 +17,12 @@ class GuestWriter:
         self.guest = guest
         guest.run(f"touch /tmp/times; ({WRITER_SCRIPT}) >/tmp/errors 2>&1 &")
 
-    def _count_writes(self) -> int:
+    def count_writes(self) -> int:
         return int(self.guest.run("wc -l </tmp/times"))
 
     def wait_for_writes(self, write_count: int) -> None:
-        target_count = self._count_writes() + write_count
-        wait_until(lambda: self._count_writes() >= target_count, f"the guest completes {write_count} writes")
+        target_count = self.count_writes() + write_count
+        wait_until(lambda: self.count_writes() >= target_count, f"the guest completes {write_count} writes")
 
     def stop_and_verify(self) -> float:
         """Raises AssertionError on an I/O error or wrong data. Returns the longest write in milliseconds."""
@@ -30,7 +30,7 @@ class GuestWriter:
         assert self.guest.run("cat /tmp/errors") == ""
         assert self.guest.list_io_errors() == []
         actual = self.guest.run(
-            f"dd if=/dev/vda bs={4096 * self._count_writes()} count=1 iflag=direct status=none | md5sum")
+            f"dd if=/dev/vda bs={4096 * self.count_writes()} count=1 iflag=direct status=none | md5sum")
         assert actual == self.guest.run("md5sum </tmp/expected")
         times = [float(line) for line in self.guest.run("cat /tmp/times").split()]
         return 1000 * max(end - start for start, end in zip(times, times[1:]))

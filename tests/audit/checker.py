@@ -10,6 +10,7 @@ from .client import DISCONNECTED
 from .history import VolumeHistory, get_in_sync_replicas
 from .linearizability import check_linearizability
 from .record import read_entries
+from .snapshot_checker import check_snapshots
 
 WAIT_LIMIT = 2.0
 BACKGROUND_FRACTION = 0.2
@@ -185,6 +186,7 @@ VOLUME_CHECKS = {
     "reopen_ejection": check_reopens,
     "stale_copy": check_stale_copies,
     "convergence": check_convergence,
+    "snapshots": check_snapshots,
 }
 
 
@@ -207,6 +209,7 @@ def audit_volume(record_directory, name):
                   for promise, check in VOLUME_CHECKS.items() for message in check(history)]
     counts = Counter(request.operation if request.error == 0 else f"error {request.error}"
                      for request in history.requests)
+    counts.update(f"operator {entry.type}" for entry in history.snapshot_entries)
     counts["refusals"] = len(history.refusals)
     counts["ejections"] = sum(after.ejection_count - before.ejection_count
                               for before, after in itertools.pairwise(history.samples))

@@ -40,6 +40,18 @@ def decode_sector(volume, sector, data):
     return write_id if data == expected else CORRUPT_VALUE
 
 
+def encode_sectors(volume, first_sector, count, write_id):
+    return b"".join(encode_sector(volume, sector, write_id)
+                    for sector in range(first_sector, first_sector + count))
+
+
+def decode_runs(volume, first_sector, data):
+    """Returns (value, sector count) for each run of sectors with the same result of decode_sector."""
+    values = (decode_sector(volume, sector, data[offset:offset + SECTOR_SIZE])
+              for sector, offset in enumerate(range(0, len(data), SECTOR_SIZE), first_sector))
+    return [(value, len(list(run))) for value, run in itertools.groupby(values)]
+
+
 class RecordingClient:
     """`clock_error` is the delay after each connect; it orders requests of hosts whose clocks differ."""
 
@@ -152,10 +164,7 @@ class RecordingClient:
 
     async def _send(self, operation, sector, count):
         request_id = next(self._request_ids)
-        payload = b""
-        if operation == "write":
-            payload = b"".join(encode_sector(self._volume, index, request_id)
-                               for index in range(sector, sector + count))
+        payload = encode_sectors(self._volume, sector, count, request_id) if operation == "write" else b""
         self._record.append(type="request", id=request_id, host=self._host, operation=operation,
                             sector=sector, count=count, start=time.time())
         try:
@@ -166,10 +175,8 @@ class RecordingClient:
         end = time.time()
         if operation != "read" and error != DISCONNECTED:
             self._is_failing_writes = error == errno.EIO
-        values = (decode_sector(self._volume, index, data[offset:offset + SECTOR_SIZE])
-                  for index, offset in enumerate(range(0, len(data), SECTOR_SIZE), sector))
         self._record.append(type="reply", id=request_id, end=end, error=error,
-                            runs=[(value, len(list(run))) for value, run in itertools.groupby(values)])
+                            runs=decode_runs(self._volume, sector, data))
         return error
 
 

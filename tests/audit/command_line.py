@@ -4,9 +4,16 @@ import json
 import subprocess
 import time
 
+# In the names of the snapshot operator's volumes, which the fault driver leaves alone.
+CLONE_SEPARATOR = "-clone"
+
 
 class CommandError(Exception):
     """A command failed or timed out."""
+
+    def __init__(self, message, stdout=""):
+        super().__init__(message)
+        self.stdout = stdout
 
 
 class CommandLine:
@@ -22,7 +29,8 @@ class CommandLine:
         except subprocess.TimeoutExpired as error:
             raise CommandError(str(error)) from None
         if result.returncode != 0:
-            raise CommandError(f"{arguments} returned {result.returncode}: {result.stderr.strip()}")
+            raise CommandError(f"{arguments} returned {result.returncode}: {result.stderr.strip()}",
+                               result.stdout)
         return result.stdout
 
     def query_json(self, *arguments, timeout=60):
@@ -39,7 +47,8 @@ class CommandLine:
                 time.sleep(0.3)
 
     def list_volumes(self):
-        return json.loads(self.retry_command("volume", "list", "--json"))
+        return [volume for volume in json.loads(self.retry_command("volume", "list", "--json"))
+                if CLONE_SEPARATOR not in volume["name"]]
 
     def _wait_for_volumes(self, predicate, description, timeout, name=None):
         deadline = time.monotonic() + timeout
@@ -66,3 +75,21 @@ class CommandLine:
 
     def wait_until_serving(self, name, timeout=10):
         self._wait_for_volumes(lambda volume: volume["state"] != "stalled", "serving", timeout, name)
+
+
+class SnapshotCommandLine(CommandLine):
+    """Also waits for the redundancy of snapshots and clones, since a scenario may then destroy a disk."""
+
+    def _list_degraded_names(self):
+        volumes, snapshots = (json.loads(self.retry_command(noun, "list", "--json"))
+                              for noun in ("volume", "snapshot"))
+        return {*(volume["name"] for volume in volumes if volume["state"] != "healthy"),
+                *(f"{row['volume']}@{row['name']}" for row in snapshots if row["state"] != "ready")}
+
+    def wait_until_healthy(self, timeout=240):
+        super().wait_until_healthy(timeout)
+        deadline = time.monotonic() + timeout
+        while names := self._list_degraded_names():
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{sorted(names)} are degraded after {timeout} s")
+            time.sleep(0.3)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import random
 import shutil
@@ -438,5 +439,22 @@ class LocalFaultDriver(FaultDriver):
             self._restart_nodes(*self._hosts, kinds=["kill"])  # Clients learn the size when they reconnect.
             self._sleep_randomly()
             self._delete_volume("filler")
+            self._sleep_randomly()
+            self._cli.wait_until_healthy()
+
+    def run_all_disks_full_scenario(self):
+        """With snapshots, overwrites then fail too, and only deletions return space."""
+        self._cli.wait_until_healthy()
+        with self._record_fault("full_disk", *self._servers):
+            socket_paths = {
+                f"filler{index}": self._attach_new_volume(f"filler{index}", "512M", servers, self._hosts[0])
+                for index, servers in enumerate(itertools.permutations(self._servers[:3], 2))}
+            for name, socket_path in socket_paths.items():
+                asyncio.run(asyncio.wait_for(write_until_full(socket_path, name), 120))
+            for _ in range(3):
+                self._sleep_randomly(3, 6)
+                self._restart_nodes(self._random.choice(self._servers + self._hosts))
+            for name in socket_paths:
+                self._delete_volume(name)
             self._sleep_randomly()
             self._cli.wait_until_healthy()

@@ -32,6 +32,7 @@ class VolumeHistory:
         self.samples, self.scrubs, self.reopens = (
             [entry for entry in read_entries(record_directory, pattern) if entry.name == name]
             for pattern in ("volumes.jsonl", "scrubs.jsonl", "reopens.jsonl"))
+        self.snapshot_entries = read_entries(record_directory, f"snapshots.{name}.jsonl")
         entries = {"request": [], "reply": [], "wait": [], "stall": [], "refusal": [], "final_scan": []}
         for entry in read_entries(record_directory, f"requests.{name}.*.jsonl"):
             entries[entry.type].append(entry)

@@ -8,13 +8,14 @@ import time
 from pathlib import Path
 
 from .client import RecordingClient, run_client_processes
-from .command_line import CommandLine
+from .command_line import CommandLine, SnapshotCommandLine
 from .damage_faults import DamageFaultDriver
 from .fence_faults import FenceFaultDriver
 from .observer import observe_cluster, record_final_state
 from .overload_faults import OverloadFaultDriver
 from .redundancy_faults import RedundancyFaultDriver
 from .repair_faults import RepairFaultDriver
+from .snapshot_operator import operate_snapshots
 from .upgrade_faults import UpgradeFaultDriver
 
 DEFAULT_SERVER_BANDWIDTH = "100M"  # Low enough for resyncs to reach their limit.
@@ -42,10 +43,11 @@ def run_clients(volumes, socket_directories, record_directory, iops, clock_error
 
 
 @contextlib.contextmanager
-def start_local_cluster(executable, initial_executable, record_directory, cluster_options):
+def start_local_cluster(executable, initial_executable, record_directory, cluster_options,
+                        command_line_class=CommandLine):
     """Yields the command line and the directory of a new cluster. Saves its logs in `record_directory`."""
     with tempfile.TemporaryDirectory(prefix="sw-") as directory:
-        command_line = CommandLine(executable, ["--cluster", directory])
+        command_line = command_line_class(executable, ["--cluster", directory])
         try:
             CommandLine(initial_executable, ["--cluster", directory]).run_command(
                 "cluster", "up", *CLUSTER_OPTIONS, *cluster_options, timeout=300)
@@ -69,12 +71,14 @@ def list_topology_options(rack_count, replica_count):
 
 def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed,
                      volume_size=DEFAULT_VOLUME_SIZE, server_bandwidth=DEFAULT_SERVER_BANDWIDTH,
-                     old_executable=None, settings=(), replica_counts=(2,), rack_count=0):
+                     old_executable=None, settings=(), replica_counts=(2,), rack_count=0,
+                     has_snapshots=False):
     record_directory.mkdir(parents=True)
     cluster_options = [*list_topology_options(rack_count, max(replica_counts)),
                        "--server-bandwidth", server_bandwidth, *(f"--set={setting}" for setting in settings)]
-    with start_local_cluster(executable, old_executable or executable, record_directory,
-                             cluster_options) as (command_line, directory):
+    command_line_class = SnapshotCommandLine if has_snapshots else CommandLine
+    with start_local_cluster(executable, old_executable or executable, record_directory, cluster_options,
+                             command_line_class) as (command_line, directory):
         for index, replica_count in zip(range(volume_count), itertools.cycle(replica_counts)):
             command_line.run_command("volume", "create", f"vol{index}", "--size", volume_size,
                                      "--replicas", replica_count)
@@ -87,5 +91,7 @@ def record_local_run(executable, record_directory, scenarios, pass_count, volume
             driver = CompleteFaultDriver(command_line, record_directory, seed)
             if old_executable:
                 driver.upgrade_nodes()
-            driver.run_scenarios(scenarios, pass_count)
+            roots = [volume["name"] for volume in volumes if has_snapshots]
+            with operate_snapshots(command_line, record_directory, roots, seed):
+                driver.run_scenarios(scenarios, pass_count)
             record_final_state(command_line, record_directory)

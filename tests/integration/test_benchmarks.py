@@ -22,6 +22,7 @@ import server_restart
 import startup
 import volume_operations
 from harness import BUILD_DIRECTORY, MAX_GUEST_WAIT_MS, wait_until
+from harness.background_limit import Sample, bound_busiest_second
 from harness.benchmark import Summary
 
 SMALL_SCENARIO = "--volumes 20 --hosts 4 --peer-servers 2 --disks-per-server 2 --rate 300 --load-threads 1"
@@ -86,9 +87,9 @@ def test_resync_storm(check_benchmark, variant):
 
 def test_upper_bound_of_the_busiest_second_includes_bytes_between_samples():
     transfer_times = (0.29, 1.21)  # Within one second, but no two samples within one second enclose both.
-    samples = [resync_storm.Sample(time, time + 0.01, sum(time > other for other in transfer_times), 0)
+    samples = [Sample(time, time + 0.01, sum(time > other for other in transfer_times), 0)
                for time in (0.3 * index for index in range(10))]
-    assert resync_storm.bound_busiest_second(samples, lambda sample: sample.request_bytes) == (1, 2)
+    assert bound_busiest_second(samples, lambda sample: sample.request_bytes) == (1, 2)
 
 
 def test_discard_of_an_empty_volume_on_slow_disks(check_benchmark):
