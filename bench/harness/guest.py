@@ -4,7 +4,8 @@ import json
 import re
 import socket
 import subprocess
-from typing import Any, Sequence
+from pathlib import Path
+from typing import Any, Optional, Sequence
 from urllib.parse import parse_qs, urlparse
 
 from .guest_image import INITRAMFS_PATH, KERNEL_PATH, READY_MARKER, build_guest_image
@@ -38,17 +39,20 @@ class Guest:
     """
 
     def __init__(self, qemu_arguments: Sequence[str],
-                 qemu_command: Sequence[str] = ("qemu-system-x86_64",)) -> None:
-        build_guest_image()
+                 qemu_command: Sequence[str] = ("qemu-system-x86_64",), memory_size: str = MEMORY_SIZE,
+                 boot_files: Optional[tuple[Path, Path]] = None) -> None:
+        if not boot_files:
+            build_guest_image()
+        kernel_path, initramfs_path = boot_files or (KERNEL_PATH, INITRAMFS_PATH)
         self._console, qemu_console = socket.socketpair()
         monitor, qemu_monitor = socket.socketpair()
         with qemu_console, qemu_monitor, monitor:
             self._process = subprocess.Popen([
                 "setpriv", "--pdeathsig", "KILL",
                 *qemu_command, "-accel", "tcg", "-nodefaults", "-display", "none", "-no-reboot",
-                "-object", f"memory-backend-memfd,id=memory,size={MEMORY_SIZE},share=on",
-                "-machine", "q35,memory-backend=memory", "-m", MEMORY_SIZE,
-                "-kernel", str(KERNEL_PATH), "-initrd", str(INITRAMFS_PATH),
+                "-object", f"memory-backend-memfd,id=memory,size={memory_size},share=on",
+                "-machine", "q35,memory-backend=memory", "-m", memory_size,
+                "-kernel", str(kernel_path), "-initrd", str(initramfs_path),
                 "-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check",
                 "-chardev", f"socket,id=console,fd={qemu_console.fileno()}", "-serial", "chardev:console",
                 "-chardev", f"socket,id=monitor,fd={qemu_monitor.fileno()}", "-mon", "monitor,mode=control",

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Sequence
 
 from .paths import REPOSITORY_ROOT
 
@@ -23,7 +24,7 @@ mkdir -p /dev /proc /sys /mnt /tmp
 mount -t devtmpfs dev /dev
 mount -t proc proc /proc
 mount -t sysfs sys /sys
-for module in {" ".join(MODULES)}; do insmod /$module.ko; done
+for module in $(cat /modules); do insmod /$module.ko; done
 stty -echo -onlcr
 echo {READY_MARKER}
 while read -r command; do
@@ -33,10 +34,10 @@ done
 """
 
 
-def download_kernel(work_directory: Path) -> Path:
-    """Returns the root of the unpacked package of Debian's current cloud kernel."""
-    dependencies = subprocess.check_output(["apt-cache", "depends", "linux-image-cloud-amd64"], text=True)
-    package = re.findall(r"linux-image-\d\S+", dependencies)[0]
+def download_kernel(work_directory: Path, meta_package: str = "linux-image-cloud-amd64") -> Path:
+    """Returns the root of the unpacked kernel package that `meta_package` depends on."""
+    dependencies = subprocess.check_output(["apt-cache", "depends", meta_package], text=True)
+    package = re.findall(r"Depends: (linux-image-\d\S+)", dependencies)[0]
     subprocess.run(["apt-get", "-qq", "download", package], cwd=work_directory, check=True)
     package_root = work_directory / "kernel"
     subprocess.run(["dpkg", "-x", next(work_directory.glob("*.deb")), package_root], check=True)
@@ -44,10 +45,17 @@ def download_kernel(work_directory: Path) -> Path:
 
 
 def build_initramfs(package_root: Path, root: Path) -> bytes:
-    (root / "bin").mkdir(parents=True)
-    shutil.copy("/bin/busybox", root / "bin")  # From busybox-static.
+    root.mkdir()
     for module in MODULES:
         shutil.copy(next(package_root.rglob(f"{module}.ko")), root)
+    return pack_initramfs(root, MODULES)
+
+
+def pack_initramfs(root: Path, modules: Sequence[str]) -> bytes:
+    """Adds a shell to `root`, and an init script that loads `modules` from there."""
+    (root / "bin").mkdir()
+    shutil.copy("/bin/busybox", root / "bin")  # From busybox-static.
+    (root / "modules").write_text(" ".join(modules))
     (root / "init").write_text(INIT_SCRIPT)
     (root / "init").chmod(0o755)
     file_list = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*")))

@@ -15,8 +15,9 @@ std::vector<Parameter> AppendHypervisorOptions(std::vector<Parameter> parameters
   // The default versions are those of Debian 12.
   parameters.insert(
       parameters.end(),
-      {MakeOption("--frontend", kType, "Front end of the printed QEMU arguments and libvirt XML")
-           .SetChoices({"nbd", "vhost-user"})
+      {MakeOption("--frontend", kType,
+                  "Front end to print; with kernel-nbd, an attach also creates a block device")
+           .SetChoices({"nbd", "vhost-user", "kernel-nbd"})
            .SetDefault("nbd"),
        MakeOption("--qemu-version", kType, "QEMU version that gets the arguments").SetDefault("7.2"),
        MakeOption("--libvirt-version", kType, "libvirt version that gets the XML; NBD needs 9.2")
@@ -36,6 +37,12 @@ absl::StatusOr<Hypervisor> ReadHypervisor(const Arguments& arguments) {
 
 absl::Status PrintAttachment(const Arguments& arguments, const pb::admin::Volume& volume,
                              const pb::admin::Endpoint& endpoint, const Hypervisor& hypervisor) {
+  if (arguments.GetText("--frontend") == "kernel-nbd" && endpoint.device_path().empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} has no block device on {}: it was attached without --frontend kernel-nbd, or "
+                    "the controller is older than 3.0",
+                    volume.name(), endpoint.host()));
+  }
   const GuestConfiguration guest = ConfigureGuest(volume, endpoint, hypervisor);
   if (volume.state() == pb::admin::Volume::STALLED) {
     fmt::print(stderr, "warning: volume {} is attached, but its I/O waits: {}\n", volume.name(),
@@ -48,14 +55,17 @@ absl::Status PrintAttachment(const Arguments& arguments, const pb::admin::Volume
     document["libvirt_xml"] = guest.libvirt_xml;
     return PrintJson(document);
   }
+  const bool has_device = !endpoint.device_path().empty();
   return PrintLine(fmt::format(
-      "Volume {} is attached to {}.\n\nNBD URI:\n{}\n\nQEMU arguments ({}):\n{}\n\nlibvirt XML ({}):\n{}",
-      volume.name(), endpoint.host(), endpoint.nbd_uri(), guest.qemu_requirements,
+      "Volume {} is attached to {}.\n\n{}:\n{}\n\nQEMU arguments ({}):\n{}\n\nlibvirt XML ({}):\n{}",
+      volume.name(), endpoint.host(), has_device ? "Block device" : "NBD URI",
+      has_device ? endpoint.device_path() : endpoint.nbd_uri(), guest.qemu_requirements,
       JoinShellWords(guest.qemu_arguments), guest.libvirt_requirements, guest.libvirt_xml));
 }
 
 void WarnOfDisconnectedClients(const pb::admin::Volume& volume, const std::string& host) {
   for (const pb::admin::Endpoint& endpoint : {volume.attachment(), volume.standby()}) {
+    if (!endpoint.device_path().empty()) continue;  // The host cannot tell whether its device is open.
     if (!(endpoint.has_client() || endpoint.has_lost_client()) || (!host.empty() && host != endpoint.host()))
       continue;
     fmt::print(stderr,

@@ -85,6 +85,27 @@ std::string FormatVhostUserXml(const std::string& socket_path) {
       EscapeXml(socket_path));
 }
 
+// The host's page cache would keep stale data across a live migration.
+GuestConfiguration ConfigureGuestWithDevice(const pb::admin::Volume& volume, const std::string& device_path) {
+  GuestConfiguration guest;
+  const std::string id = GetQemuId(volume.volume_id());
+  guest.qemu_arguments = {
+      "-blockdev",
+      fmt::format("driver=host_device,node-name={},filename={},cache.direct=on,aio=native,discard=unmap", id,
+                  EscapeQemuValue(device_path)),
+      "-device", fmt::format("virtio-blk-pci,drive={},serial={}", id, EscapeQemuValue(volume.disk_serial()))};
+  guest.libvirt_xml = fmt::format(
+      "<disk type='block' device='disk'>\n"
+      "  <driver name='qemu' type='raw' cache='none' io='native' discard='unmap'/>\n"
+      "  <source dev='{}'/>\n"
+      "  <target dev='vda' bus='virtio'/>\n"
+      "  <serial>{}</serial>\n"
+      "</disk>",
+      EscapeXml(device_path), EscapeXml(volume.disk_serial()));
+  guest.qemu_requirements = guest.libvirt_requirements = "any version";
+  return guest;
+}
+
 }  // namespace
 
 absl::StatusOr<ProgramVersion> ParseProgramVersion(const std::string& option_name, const std::string& text) {
@@ -102,6 +123,7 @@ absl::StatusOr<ProgramVersion> ParseProgramVersion(const std::string& option_nam
 
 GuestConfiguration ConfigureGuest(const pb::admin::Volume& volume, const pb::admin::Endpoint& endpoint,
                                   const Hypervisor& hypervisor) {
+  if (!endpoint.device_path().empty()) return ConfigureGuestWithDevice(volume, endpoint.device_path());
   GuestConfiguration guest;
   if (hypervisor.prefers_nbd) {
     guest.qemu_arguments = ListNbdArguments(volume, endpoint.nbd_socket_path());

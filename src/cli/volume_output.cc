@@ -102,6 +102,7 @@ Json ConvertVolumeToJson(const Volume& volume, const Endpoint& endpoint) {
   Json document = ConvertMessageToJson(volume);
   document["host"] = endpoint.host().empty() ? Json() : Json(endpoint.host());
   document["nbd_uri"] = endpoint.nbd_uri().empty() ? Json() : Json(endpoint.nbd_uri());
+  document["device_path"] = endpoint.device_path().empty() ? Json() : Json(endpoint.device_path());
   return document;
 }
 
@@ -139,6 +140,9 @@ std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume
     std::ranges::copy(FormatActivityRows(volume.activity()), std::back_inserter(rows));
   add_row_if(volume.has_attachment(), "NBD URI:", volume.attachment().nbd_uri());
   add_row_if(volume.has_attachment(), "vhost-user:", volume.attachment().vhost_user_socket_path());
+  add_row_if(!volume.attachment().device_path().empty(), "block device:", volume.attachment().device_path());
+  add_row_if(!volume.attachment().device_error().empty(),
+             "device error:", volume.attachment().device_error());
   add_row_if(!volume.refused_process_ids().empty(),
              "refused PIDs:", fmt::format("{}", fmt::join(volume.refused_process_ids(), " ")));
   add_row_if(volume.has_standby(), "standby host:", volume.standby().host());

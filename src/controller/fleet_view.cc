@@ -89,6 +89,7 @@ admin::Volume DescribeLiveVolume(const pb::VolumeRecord& record, const pb::Attac
 void FlagClients(const pb::AttachmentStatus& status, admin::Endpoint& endpoint) {
   endpoint.set_has_client(status.has_client());
   endpoint.set_has_lost_client(status.has_lost_client());
+  endpoint.set_device_error(status.device_error());
 }
 
 void AddStandbyStatus(const pb::AttachmentStatus& status, admin::Volume& description) {

@@ -84,6 +84,14 @@ void NodeClient::SendGrant(const std::string& server, const pb::VolumeRecord& vo
       .IgnoreError();
 }
 
+absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatusWithDevices(const std::string& host,
+                                                                    VolumeId volume_id) {
+  pb::GetHostStatusRequest request;
+  request.add_volume_ids(volume_id);
+  request.set_checks_devices(true);
+  return CallNode<pb::HostStatus>({host, Role::kHost}, NodeMethod::kGetHostStatus, request, kCommandTimeout);
+}
+
 absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatusWithGrants(const std::string& host) {
   pb::GetHostStatusRequest request;
   request.set_includes_grants(true);

@@ -31,6 +31,8 @@ class NodeClient {
                                                const std::vector<VolumeId>& volume_ids,
                                                Duration timeout = kCommandTimeout);
   absl::StatusOr<pb::HostStatus> GetHostStatusWithGrants(const std::string& host);
+  // See GetHostStatusRequest.checks_devices.
+  absl::StatusOr<pb::HostStatus> GetHostStatusWithDevices(const std::string& host, VolumeId volume_id);
   // Fills `peer_address`. See ApplyAssignmentRequest for `wait_time`.
   absl::StatusOr<pb::AttachmentStatus> ApplyAssignment(const std::string& host, pb::Assignment assignment,
                                                        Duration wait_time);

@@ -20,7 +20,7 @@ CallPool::~CallPool() {
 
 void CallPool::Enqueue(Job job) {
   const std::lock_guard lock(mutex_);
-  if (jobs_.size() + running_job_count_ >= thread_count_ && thread_count_ < kMaxThreadCount) {
+  if (jobs_.size() + running_job_count_ >= thread_count_ && thread_count_ < max_thread_count_) {
     // At the task limit guests must keep running, so the call waits or fails instead.
     if (TryStartDetachedThread([this] { RunJobs(); }).ok()) ++thread_count_;
   }

@@ -14,6 +14,11 @@ class CallPool {
   static constexpr size_t kMaxThreadCount = 64;
   static constexpr size_t kMaxQueuedCallCount = 4096;
 
+  using Job = absl::AnyInvocable<void(bool is_admitted)>;
+
+  // A single thread runs the calls in order.
+  explicit CallPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  CallPool() = default;
   // Waits for the queued and running calls.
   ~CallPool();
 
@@ -30,12 +35,13 @@ class CallPool {
     });
   }
 
- private:
-  using Job = absl::AnyInvocable<void(bool is_admitted)>;
-
+  // Runs `job` on a pool thread, or at once with false if it is not admitted.
   void Enqueue(Job job);
+
+ private:
   void RunJobs();
 
+  const size_t max_thread_count_ = kMaxThreadCount;
   std::mutex mutex_;
   std::condition_variable job_added_;
   std::condition_variable thread_exited_;

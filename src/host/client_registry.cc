@@ -12,6 +12,16 @@
 #include "service/files.h"
 
 namespace sidewinder {
+namespace {
+
+absl::Status MakeMappedError(std::string_view subject, ProcessIdentity process) {
+  return absl::PermissionDeniedError(
+      fmt::format("refusing {} pid={}: the volume is mapped to a block device. Use that, or detach the "
+                  "volume and attach it without one",
+                  subject, process.process_id));
+}
+
+}  // namespace
 
 ClientRegistry::ClientRegistry(const std::filesystem::path& run_directory, VolumeId volume_id)
     : path_(GetVolumeFilePath(run_directory, volume_id, ".clients")) {}
@@ -118,6 +128,7 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
 // Substitutes for QEMU's image lock, which a socket lacks.
 absl::Status ClientRegistry::CheckNewClient(ProcessIdentity process, ClientKind kind,
                                             bool has_peer_vm) const {
+  if (IsVm(kind) && device_guest_id_) return MakeMappedError("the VM with", process);
   if (!IsVm(kind) || kind == ClientKind::kIncomingVm) return absl::OkStatus();
   const std::optional<uint64_t> vm_id = FindConnectedVm();
   // A destination may name its socket through a link, or hot-plug the disk before the migration.
@@ -168,17 +179,28 @@ absl::Status ClientRegistry::RefuseIfRevoked(uint64_t guest_id) {
 absl::Status ClientRegistry::AdmitWrite(uint64_t guest_id, uint64_t return_sequence) {
   if (admitted_writers_.contains(guest_id)) [[likely]]
     return absl::OkStatus();
+  SW_RETURN_IF_ERROR(guest_id == device_guest_id_ ? CheckToolWrite({}, return_sequence)
+                                                  : AdmitProcessWrite(guest_id, return_sequence));
+  RevokeConnectionsBefore(return_sequence);
+  SW_RETURN_IF_ERROR(SynchronizeFile());
+  admitted_writers_.insert(guest_id);
+  return absl::OkStatus();
+}
+
+void ClientRegistry::SetDevice(std::optional<uint64_t> guest_id) {
+  if (std::exchange(device_guest_id_, guest_id) != guest_id) admitted_writers_.clear();
+}
+
+absl::Status ClientRegistry::AdmitProcessWrite(uint64_t guest_id, uint64_t return_sequence) {
   SW_RETURN_IF_ERROR(RefuseIfRevoked(guest_id));
   const auto writer =
       std::ranges::find(entries_, guest_id, [](const Entry& entry) { return entry.process.Encode(); });
   if (writer == entries_.end()) return absl::InternalError("the writer has no recorded connection");
+  if (!IsVm(writer->kind) && device_guest_id_) return MakeMappedError("the writes of", writer->process);
   if (!IsVm(writer->kind)) SW_RETURN_IF_ERROR(CheckToolWrite(*writer, return_sequence));
   for (auto entry = entries_.begin(); IsVm(writer->kind) && entry != writer; ++entry) {
     if (IsVm(entry->kind) && entry->sequence != 0) RevokeProcess(entry->process.Encode());
   }
-  RevokeConnectionsBefore(return_sequence);
-  SW_RETURN_IF_ERROR(SynchronizeFile());
-  admitted_writers_.insert(guest_id);
   return absl::OkStatus();
 }
 
@@ -226,12 +248,15 @@ void ClientRegistry::RevokeProcess(uint64_t guest_id) {
 }
 
 ClientKind ClientRegistry::GetClientKind(uint64_t guest_id) const {
+  // So the rules for an undone migration protect the device, and protect against it.
+  if (guest_id == device_guest_id_) return ClientKind::kIncomingVm;
   const auto entry =
       std::ranges::find(entries_, guest_id, [](const Entry& other) { return other.process.Encode(); });
   return entry != entries_.end() ? entry->kind : ClientKind::kUnknown;
 }
 
 bool ClientRegistry::HasReconnected(uint64_t guest_id) const {
+  if (guest_id == device_guest_id_) return true;  // Its id is never reused.
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
     return entry.process.Encode() == guest_id && !entry.is_lost && entry.has_reconnected;
   });

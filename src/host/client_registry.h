@@ -42,6 +42,10 @@ class ClientRegistry {
   // Records every open connection as lost.
   void RetainConnections();
 
+  // Records the volume's kernel device, or its absence. The device writes as a tool does. Since its user may
+  // cache data, it excludes the writes of tools and the connections of further VMs.
+  void SetDevice(std::optional<uint64_t> guest_id);
+
   // Precedes each write. A VM's write revokes the VMs that connected before it, and any write revokes the
   // absent processes that connected before `return_sequence`. Returns PermissionDenied if the process is
   // revoked, or is no VM and a VM uses the volume.
@@ -86,6 +90,7 @@ class ClientRegistry {
   void CommitChange();
   absl::Status RefuseIfRevoked(uint64_t guest_id);
   absl::Status CheckNewClient(ProcessIdentity process, ClientKind kind, bool has_peer_vm) const;
+  absl::Status AdmitProcessWrite(uint64_t guest_id, uint64_t return_sequence);
   absl::Status CheckToolWrite(const Entry& writer, uint64_t return_sequence) const;
   std::vector<uint64_t> ListLostConnections(bool is_revoked) const;
   bool IsAbsent(ProcessIdentity process) const;
@@ -97,6 +102,7 @@ class ClientRegistry {
   bool is_stored_ = false;
   std::list<Entry> entries_;                    // In the order of their first connections, as in the file.
   std::vector<ProcessIdentity> unplugged_vms_;  // Incoming VMs that have closed their connections.
+  std::optional<uint64_t> device_guest_id_;
   absl::flat_hash_set<uint64_t> admitted_writers_;  // Caches AdmitWrite until the next change.
   CallbackScope scope_;
 };

@@ -31,7 +31,7 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
                                           .control_plane = client_,
                                           .migration_client = client_,
                                           .handler = *this}),
-      sockets_(loop, context.config.sockets, context.config.run_directory, attachment_) {
+      sockets_(loop, context.config.sockets, context.config.run_directory, context.devices, attachment_) {
   for (const pb::Event& event : state_file_->content().unreported_events()) context_.reports.AddEvent(event);
 }
 
@@ -47,6 +47,7 @@ pb::AttachmentStatus ExportedVolume::GetStatus() const {
   if (sockets_.IsListening()) {
     status.set_nbd_socket_path(sockets_.nbd_path());
     status.set_vhost_user_socket_path(sockets_.vhost_user_path());
+    sockets_.device().AddToStatus(status);
     status.set_has_client(sockets_.HasClient());
     status.set_has_lost_client(sockets_.HasLostClient());
     for (const uint32_t process_id : sockets_.ListRefusedProcesses())
@@ -72,6 +73,7 @@ void ExportedVolume::HandleMirrorEvent(const MirrorEvent& event) {
 
 void ExportedVolume::HandleRemoved() {
   attachment_.RecordDiscardedWrites(sockets_.CountFinalWrites(), "the volume is detached");
+  sockets_.device().Unmap();
   if (const absl::Status status = state_file_->RemoveFile(); !status.ok()) spdlog::error(status.ToString());
   context_.reports.RequestHeartbeat();
   std::exchange(handle_removed_, nullptr)();

@@ -34,7 +34,8 @@ std::optional<std::string> ReadFinalInput(int descriptor) {
 }  // namespace
 
 GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config,
-                           const std::filesystem::path& run_directory, Attachment& attachment)
+                           const std::filesystem::path& run_directory, DeviceDirectory& devices,
+                           Attachment& attachment)
     : loop_(loop),
       group_id_(config.group_id),
       attachment_(attachment),
@@ -45,7 +46,8 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
       outdated_path_(run_path_prefix_.string() + ".outdated"),
       clients_(run_directory, attachment.assignment().layout().volume_id()),
       write_fence_(loop, attachment, clients_),
-      nbd_server_(loop, attachment.assignment().layout().name(), write_fence_) {
+      nbd_server_(loop, attachment.assignment().layout().name(), write_fence_),
+      device_(loop, devices, attachment, *this) {
   nbd_server_.SetLossHandler([this](uint64_t guest_id) { clients_.RecordLostConnection(guest_id); });
   nbd_server_.SetDiscardHandler(
       [this](const absl::Status& status) { attachment_.RecordDiscardedWrites(1, status.ToString()); });
@@ -60,6 +62,7 @@ absl::Status GuestSockets::Listen() {
   // The guest of a migration can write on the peer.
   if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY)
     clients_.RevokeConnectionsBefore(assignment.return_sequence());
+  device_.Update();
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
   LoadOutdatedClients();
@@ -96,6 +99,7 @@ absl::Status GuestSockets::Listen() {
 }
 
 void GuestSockets::Close() {
+  device_.Unmap();
   CloseDroppedConnections();
   clients_.RetainConnections();
   // The next attachment knows nothing of this guest's migration. Once revoked, its proxy never starts it.
@@ -131,6 +135,7 @@ void GuestSockets::LoadOutdatedClients() {
 
 void GuestSockets::NotifyResize() {
   if (vhost_user_export_) vhost_user_export_->NotifyResize();
+  if (IsListening()) device_.Update();
 }
 
 void GuestSockets::CloseDroppedConnections() {
@@ -204,12 +209,23 @@ void GuestSockets::StartVhostUserSession(VhostUserOptions::SessionStarter start_
   if (session_registration.use_count() > 1) write_fence_.SetDefaultProcess(guest_id);
 }
 
+void GuestSockets::StartDeviceSession(FileDescriptor socket, uint64_t guest_id,
+                                      std::shared_ptr<void> registration) {
+  attachment_.router().SynchronizeWithPeer(admission_scope_.Bind(
+      [this, socket = std::move(socket), guest_id, registration = std::move(registration)]() mutable {
+        if (device_.GetGuestId() != guest_id) return;
+        attachment_.CancelAbandonedRequests();
+        StartNbdSession(std::move(socket), guest_id, std::move(registration), nbd::PeerKind::kKernel);
+      }));
+}
+
 void GuestSockets::StartNbdSession(FileDescriptor socket, uint64_t guest_id,
-                                   std::shared_ptr<void> registration) {
+                                   std::shared_ptr<void> registration, nbd::PeerKind peer_kind) {
   const int descriptor = socket.get();
   nbd_server_.AddConnection(
       CreateSocketConnection(loop_, std::move(socket)),
-      [descriptor, registration = std::move(registration)] { return ReadFinalInput(descriptor); }, guest_id);
+      [descriptor, registration = std::move(registration)] { return ReadFinalInput(descriptor); }, guest_id,
+      peer_kind);
 }
 
 std::filesystem::perms GuestSockets::GetPermissions() const {

@@ -10,6 +10,7 @@
 #include "frontend/nbd/nbd_server.h"
 #include "frontend/vhost_user/vhost_user_export.h"
 #include "host/client_registry.h"
+#include "host/device_mapping.h"
 #include "host/guest_access.h"
 #include "host/write_fence.h"
 #include "runtime/unix_socket.h"
@@ -25,20 +26,23 @@ struct GuestSocketConfig {
 };
 
 // The front ends of one volume. While requests are outstanding, destroy it only together with `attachment`.
-class GuestSockets {
+class GuestSockets final : private DeviceMapping::Owner {
  public:
   GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config,
-               const std::filesystem::path& run_directory, Attachment& attachment);
-  ~GuestSockets() { clients_.RetainConnections(); }
+               const std::filesystem::path& run_directory, DeviceDirectory& devices, Attachment& attachment);
+  ~GuestSockets() override { clients_.RetainConnections(); }
 
-  // Both are idempotent. Close also ends the connections.
+  // Both are idempotent. Close also ends the connections, and unmaps the kernel device.
   absl::Status Listen();
   void Close();
 
-  // See ClientRegistry::RevokeProcess.
-  void RevokeProcess(uint64_t guest_id) { clients_.RevokeProcess(guest_id); }
+  // See ClientRegistry::RevokeProcess and DeviceMapping::Revoke.
+  void RevokeProcess(uint64_t guest_id) {
+    guest_id == device_.GetGuestId() ? device_.Revoke() : clients_.RevokeProcess(guest_id);
+  }
 
-  // Tells a vhost-user guest. NBD has no such message, and reports the size to new connections.
+  // Tells a vhost-user guest and the kernel. NBD has no such message, and reports the size to new
+  // connections.
   void NotifyResize();
 
   bool HasClient() const;
@@ -53,15 +57,23 @@ class GuestSockets {
   bool IsListening() const { return nbd_listener_ != nullptr; }
   const std::filesystem::path& nbd_path() const { return nbd_path_; }
   const std::filesystem::path& vhost_user_path() const { return vhost_user_path_; }
+  DeviceMapping& device() { return device_; }
+  const DeviceMapping& device() const { return device_; }
 
  private:
+  void StartDeviceSession(FileDescriptor socket, uint64_t guest_id,
+                          std::shared_ptr<void> registration) override;
+  void CloseDeviceSession(uint64_t guest_id) override { nbd_server_.CloseProcessConnections(guest_id); }
+  void HandleDeviceChange() override { clients_.SetDevice(device_.GetGuestId()); }
+
   // Runs `start_session` once no write of an earlier connection, on either host, can follow the client's.
   void AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session);
   // Keeps a domain that has lost the volume from reading what a later client writes.
   void CloseConnectionsWithoutPermit();
   void StartVhostUserSession(VhostUserOptions::SessionStarter start_session, FileDescriptor socket,
                              uint64_t guest_id, std::shared_ptr<void> registration);
-  void StartNbdSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration);
+  void StartNbdSession(FileDescriptor socket, uint64_t guest_id, std::shared_ptr<void> registration,
+                       nbd::PeerKind peer_kind = nbd::PeerKind::kProcess);
   // The state file ends with the attachment, but its stopped clients can reconnect to the next one.
   void StoreOutdatedClients();
   void LoadOutdatedClients();
@@ -85,6 +97,7 @@ class GuestSockets {
   uint64_t listen_sequence_ = 0;  // Assignment.sequence when the sockets were opened.
   size_t waiting_client_count_ = 0;
   CallbackScope admission_scope_;
+  DeviceMapping device_;  // Last, so that it ignores the destruction of its session.
 };
 
 }  // namespace sidewinder

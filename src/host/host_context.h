@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/device_directory.h"
 #include "host/host_config.h"
 #include "host/report_queue.h"
 #include "host/state_directory.h"
@@ -19,6 +20,7 @@ struct HostContext {
   ReportQueue& reports;
   LaggingServers& lagging_servers;
   CopyPacer& copy_pacer;
+  DeviceDirectory& devices;
 };
 
 }  // namespace sidewinder

@@ -51,6 +51,14 @@ absl::StatusOr<Result> RunOperation(
   }
 }
 
+void CheckDevices(pb::HostStatus& status) {
+  status.set_device_error(std::string(kernel_nbd::CheckSupport().message()));
+  for (pb::AttachmentStatus& attachment : *status.mutable_attachments()) {
+    if (!attachment.device_node().empty())
+      attachment.set_is_device_mounted(kernel_nbd::IsDeviceMounted(attachment.device_node()));
+  }
+}
+
 grpc::Status RequireController(const grpc::ServerContext& context) {
   return ToGrpcStatus(RequireOwnController(context));
 }
@@ -112,6 +120,7 @@ grpc::Status HostService::GetHostStatus(grpc::ServerContext* context, const pb::
                                         pb::HostStatus* reply) {
   if (grpc::Status status = RequireController(*context); !status.ok()) return status;
   *reply = registry_.GetStatus({request->volume_ids().begin(), request->volume_ids().end()});
+  if (request->checks_devices()) CheckDevices(*reply);
   if (!request->includes_grants()) return grpc::Status::OK;
   for (const auto& removal : removals_.ListEntries())
     (*reply->mutable_removal_sequences())[removal[0]] = removal[1];

@@ -26,6 +26,7 @@ absl::Status ServeVolumes(const HostContext& context, const std::shared_ptr<Addr
   // Guests come first, and need nothing that starts later.
   AttachmentRegistry registry(context);
   SW_RETURN_IF_ERROR(registry.RestoreAttachments());
+  context.devices.RemoveInheritedDevices();
 
   const NodeConfig node = ResolveListenAddresses(context.config.node, address_cache);
   HostService service(registry);
@@ -57,6 +58,7 @@ absl::Status ServeVolumes(const HostContext& context, const std::shared_ptr<Addr
 }  // namespace
 
 absl::Status RunHost(const std::filesystem::path& config_path) {
+  kernel_nbd::PrepareProcess();
   SW_ASSIGN_OR_RETURN(auto config, ReadHostConfig(config_path));
   SW_ASSIGN_OR_RETURN(const RpcTransport transport, InitializeDaemon(config.node));
 
@@ -80,8 +82,10 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
   ReportQueue reports;
   LaggingServers lagging_servers;
   CopyPacer copy_pacer;
-  return ServeVolumes({config, state_directory, *connector, rpc, reports, lagging_servers, copy_pacer},
-                      transport_options.address_cache);
+  DeviceDirectory devices(config.node.name, config.sockets.directory);
+  return ServeVolumes(
+      {config, state_directory, *connector, rpc, reports, lagging_servers, copy_pacer, devices},
+      transport_options.address_cache);
 }
 
 }  // namespace sidewinder

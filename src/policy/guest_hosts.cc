@@ -62,6 +62,19 @@ void AddClientSequences(const pb::VolumeRecord& volume, const std::string& host,
   assignment.set_return_sequence(entry->return_sequence());
 }
 
+bool MapsDevice(const pb::VolumeRecord& volume, const std::string& host) {
+  return std::ranges::count(volume.device_hosts(), host) > 0;
+}
+
+void RecordDeviceRequest(pb::VolumeRecord& volume, const std::string& host, bool maps_device) {
+  auto& hosts = *volume.mutable_device_hosts();
+  const auto has_left = [&](const std::string& other) {
+    return other != GetGuestHost(volume) && other != volume.standby_host();
+  };
+  hosts.erase(std::remove_if(hosts.begin(), hosts.end(), has_left), hosts.end());
+  if (maps_device && !MapsDevice(volume, host)) volume.add_device_hosts(host);
+}
+
 void AddStandbyGuestHost(pb::VolumeRecord& volume, const std::string& host) {
   volume.clear_displaced_hosts();  // `host` may be one of them, with a mirror that still runs.
   AddGuestHost(volume, host, volume.assignment_sequence());
@@ -135,6 +148,7 @@ void AdoptGuestHosts(pb::VolumeRecord& volume, const pb::StoredGrant& grant) {
 
 void RaiseClientSequences(pb::VolumeRecord& volume, const std::string& host, const pb::Assignment& claim) {
   AddGuestHost(volume, host, 0);
+  if (claim.maps_device() && !MapsDevice(volume, host)) volume.add_device_hosts(host);
   GuestHost& entry = *FindGuestHost(*volume.mutable_guest_hosts(), host);
   const auto raise_sequence = [&](uint64_t stored, uint64_t claimed) {
     return std::max(stored, std::min(claimed, volume.assignment_sequence()));

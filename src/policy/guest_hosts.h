@@ -34,4 +34,9 @@ void AdoptGuestHosts(pb::VolumeRecord& volume, const pb::StoredGrant& grant);
 // Adds `host`, or raises its sequences to those of `claim`, but not beyond the volume's.
 void RaiseClientSequences(pb::VolumeRecord& volume, const std::string& host, const pb::Assignment& claim);
 
+// True if `host` presents the volume as a kernel block device while it is attached.
+bool MapsDevice(const pb::VolumeRecord& volume, const std::string& host);
+// Precedes AssignHost. A host that stays attached keeps its device.
+void RecordDeviceRequest(pb::VolumeRecord& volume, const std::string& host, bool maps_device);
+
 }  // namespace sidewinder

@@ -225,6 +225,7 @@ std::optional<pb::Assignment> MakeAssignment(const pb::VolumeRecord& volume, con
   *assignment.mutable_layout() = volume.layout();
   assignment.set_sequence(volume.assignment_sequence());
   AddClientSequences(volume, host, assignment);
+  assignment.set_maps_device(MapsDevice(volume, host) && !(is_owner && volume.is_repair()));
   assignment.set_peer_host(is_owner ? volume.standby_host() : volume.owner_host());
   if (!is_owner || volume.transition() == pb::VolumeRecord::HANDOVER) {
     assignment.set_mode(pb::ATTACHMENT_MODE_STANDBY);

@@ -1,4 +1,5 @@
 #include "policy/volume_health.h"
+#include "policy/guest_hosts.h"
 
 #include <fmt/format.h>
 
@@ -136,8 +137,9 @@ std::string EncodeUriPath(const std::string& path) {
   return encoded;
 }
 
-pb::admin::Endpoint DescribeEndpoint(const pb::VolumeLayout& layout, const std::string& host,
+pb::admin::Endpoint DescribeEndpoint(const pb::VolumeRecord& volume, const std::string& host,
                                      const Topology& topology) {
+  const pb::VolumeLayout& layout = volume.layout();
   pb::admin::Endpoint endpoint;
   endpoint.set_host(host);
   const pb::HostRegistration* registration = topology.FindHost(host);
@@ -145,6 +147,7 @@ pb::admin::Endpoint DescribeEndpoint(const pb::VolumeLayout& layout, const std::
   const std::string stem = fmt::format("{}/{:016x}", registration->socket_directory(), layout.volume_id());
   endpoint.set_nbd_socket_path(stem + ".nbd");
   endpoint.set_vhost_user_socket_path(stem + ".vhost");
+  if (MapsDevice(volume, host)) endpoint.set_device_path(stem + ".device");
   endpoint.set_nbd_uri(
       fmt::format("nbd+unix:///{}?socket={}", layout.name(), EncodeUriPath(endpoint.nbd_socket_path())));
   return endpoint;
@@ -169,9 +172,9 @@ void DescribeReplica(const ReplicaAssessment& health, Replica& replica) {
 void DescribeHosts(const pb::VolumeRecord& volume, const Topology& topology, Volume& description) {
   if (volume.is_repair()) description.set_repair_host(volume.owner_host());
   if (const std::string host = GetGuestHost(volume); !host.empty())
-    *description.mutable_attachment() = DescribeEndpoint(volume.layout(), host, topology);
+    *description.mutable_attachment() = DescribeEndpoint(volume, host, topology);
   if (!volume.standby_host().empty()) {
-    *description.mutable_standby() = DescribeEndpoint(volume.layout(), volume.standby_host(), topology);
+    *description.mutable_standby() = DescribeEndpoint(volume, volume.standby_host(), topology);
     *description.mutable_standby_refused_process_ids() = volume.standby_refused_process_ids();
   }
 }

@@ -64,6 +64,7 @@ absl::Status AttachVolume(const Arguments& arguments, AdminClient& client) {
   request.set_host(arguments.GetText("--host"));
   request.set_takeover(arguments.IsGiven("--takeover"));
   request.set_standby(arguments.IsGiven("--standby"));
+  request.set_maps_device(arguments.GetText("--frontend") == "kernel-nbd");
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::AttachVolume, request));
   SW_RETURN_IF_ERROR(PrintAttachment(arguments, volume,
                                      request.standby() ? volume.standby() : volume.attachment(), hypervisor));

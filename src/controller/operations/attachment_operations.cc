@@ -5,8 +5,10 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "controller/operations/assignment_delivery.h"
+#include "controller/operations/device_operations.h"
 #include "controller/operations/restore_operations.h"
 #include "policy/etcd_restart.h"
+#include "policy/guest_hosts.h"
 #include "policy/owner_suspension.h"
 #include "policy/ownership.h"
 #include "policy/replica_count.h"
@@ -69,6 +71,7 @@ absl::StatusOr<pb::VolumeRecord> RecordAttachment(const ControllerContext& conte
           fmt::format("a later request detached volume {} from {}", request.name(), request.host()));
     }
     SW_RETURN_IF_ERROR(CheckHostRelease(context, request.host(), volume));
+    RecordDeviceRequest(volume, request.host(), request.maps_device());
     SW_RETURN_IF_ERROR(AssignHost(volume, request.host(), kind, GetUnixMilliseconds()));
     if (kind == AttachKind::kGuest) ResolveDiskSerialCollision(volume, host_volumes, GetUnixMilliseconds());
     RememberRequest(volume, request.request_id());
@@ -129,7 +132,9 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
   if (request.takeover() && request.standby())
     return absl::InvalidArgumentError("takeover and standby exclude each other");
   const auto check_host = [&] {
-    return RequireHostAnswers(context, request.host(), "start it, or choose another host");
+    SW_RETURN_IF_ERROR(RequireHostAnswers(context, request.host(), "start it, or choose another host"));
+    return request.maps_device() ? CheckHostCanMapDevice(context, request.host(), request.name())
+                                 : absl::OkStatus();
   };
   if (request.takeover())
     SW_RETURN_IF_ERROR(AbandonAwaitedOwner(context, request.name(), request.request_id(), check_host));
@@ -149,9 +154,15 @@ absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
   };
   if (displaces_owner(volume)) SW_RETURN_IF_ERROR(DetachOwnerIf(context, request.name(), displaces_owner));
 
+  const bool was_attached = GetGuestHost(volume) == request.host() || volume.standby_host() == request.host();
   SW_ASSIGN_OR_RETURN(volume, RecordAttachment(context, request));
   if (request.standby()) SendGrants(context, volume);
-  const absl::StatusOr<pb::AttachmentStatus> status = DeliverAttachment(context, volume);
+  absl::StatusOr<pb::AttachmentStatus> status = DeliverAttachment(context, volume);
+  if (status.ok() && request.maps_device()) {
+    const absl::Status device_status = WaitForDevice(context, request.host(), volume.layout().volume_id());
+    if (!device_status.ok() && was_attached) return device_status;
+    if (!device_status.ok()) status = device_status;
+  }
   if (status.ok()) return DescribeUpdatedVolume(context, volume, &*status);
   if (!IsOutcomeUnknown(status.status())) UndoAttachment(context, volume, request.host()).IgnoreError();
   return status.status();
@@ -177,6 +188,8 @@ absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
                                             "it would become the owner, so detach it first, or use --force"));
     }
   }
+  if (!request.force() && !WasRequestApplied(original, request.request_id()))
+    SW_RETURN_IF_ERROR(CheckDevicesUnmounted(context, original, request.host()));
   std::string removed_standby;  // A handover can change the standby until the transaction.
   SW_ASSIGN_OR_RETURN(
       pb::VolumeRecord volume,

@@ -15,7 +15,8 @@ void NbdServer::CloseDroppedConnections() {
 }
 
 void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
-                              nbd::Session::FinalInputReader read_final_input, uint64_t process_id) {
+                              nbd::Session::FinalInputReader read_final_input, uint64_t process_id,
+                              nbd::PeerKind peer_kind) {
   CloseDroppedConnections();
   if (sessions_.size() == kMaxConnectionCount) {
     spdlog::warn("volume={}: refusing an NBD connection: the limit is {}", export_name_, kMaxConnectionCount);
@@ -23,7 +24,7 @@ void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
   }
   nbd::Session::Owner& owner = *this;
   sessions_.emplace_back(owner, loop_, device_, export_name_, std::move(connection),
-                         std::move(read_final_input), process_id);
+                         std::move(read_final_input), process_id, peer_kind);
 }
 
 void NbdServer::CloseConnections() {

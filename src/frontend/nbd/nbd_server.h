@@ -44,7 +44,7 @@ class NbdServer final : private nbd::Session::Owner {
   // of a dropped connection lands after one of `connection`.
   // Closes `connection` if kMaxConnectionCount connections are open or still have requests at the device.
   void AddConnection(std::unique_ptr<Connection> connection, nbd::Session::FinalInputReader read_final_input,
-                     uint64_t process_id = 0);
+                     uint64_t process_id = 0, nbd::PeerKind peer_kind = nbd::PeerKind::kProcess);
 
   // Closes every connection. Requests that the device has received still complete.
   void CloseConnections();

@@ -163,5 +163,28 @@ TEST_F(ClientRegistryTest, ReadsUnpaddedFileOfThePreviousRelease) {
   EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_)));
 }
 
+TEST_F(ClientRegistryTest, DeviceExcludesToolWritesAndNewVms) {
+  constexpr ProcessIdentity kDevice{.start_time = 1};
+  ASSERT_TRUE(Connect(tool_).ok());
+  EXPECT_TRUE(MayWrite(tool_));
+  registry_->SetDevice(kDevice.Encode());
+  EXPECT_FALSE(MayWrite(tool_));
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_)));
+  EXPECT_TRUE(MayWrite(kDevice));
+  registry_->SetDevice(std::nullopt);
+  EXPECT_FALSE(MayWrite(kDevice));
+  EXPECT_TRUE(MayWrite(tool_));
+}
+
+TEST_F(ClientRegistryTest, DeviceWriteRevokesOnlyAVmThatADetachHasDisconnected) {
+  constexpr ProcessIdentity kDevice{.start_time = 1};
+  ASSERT_TRUE(Connect(old_vm_).ok());
+  RestartDaemon();
+  registry_->SetDevice(kDevice.Encode());
+  EXPECT_FALSE(MayWrite(kDevice));
+  EXPECT_TRUE(MayWrite(kDevice, /*return_sequence=*/11));
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_)));
+}
+
 }  // namespace
 }  // namespace sidewinder

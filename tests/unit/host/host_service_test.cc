@@ -76,7 +76,9 @@ struct HostServiceTest : testing::Test {
   ReportQueue reports;
   LaggingServers lagging_servers;
   CopyPacer copy_pacer;
-  const HostContext context{config, state_directory, *connector, rpc, reports, lagging_servers, copy_pacer};
+  DeviceDirectory devices{"host0", directory.path()};
+  const HostContext context{config,  state_directory, *connector, rpc,
+                            reports, lagging_servers, copy_pacer, devices};
   AttachmentRegistry registry{context};
   HostService service{registry};
   const std::unique_ptr<RpcServer> server = transport.StartServer(host_port.address, {&service}).value();

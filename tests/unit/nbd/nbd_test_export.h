@@ -64,7 +64,7 @@ struct TestExport {
   Duration event_duration = 1s;
   void RunEvents() { scheduler.RunFor(event_duration); }
 
-  TestClient& OpenConnection() {
+  TestClient& OpenConnection(PeerKind peer_kind = PeerKind::kProcess) {
     TestClient& client = clients.emplace_back();
     auto [client_end, server_end] = network.CreateConnectionPair(loop, loop);
     client.connection = std::move(client_end);
@@ -72,7 +72,7 @@ struct TestExport {
     server.AddConnection(
         std::move(server_end),
         [&client] { return client.connection ? std::nullopt : std::optional(client.undelivered_output); },
-        process_id);
+        process_id, peer_kind);
     return client;
   }
 

@@ -145,6 +145,16 @@ TEST_F(TransmissionTest, DisconnectWaitsForOutstandingRequests) {
   EXPECT_EQ(server.GetConnectionCount(), 0);
 }
 
+TEST_F(TransmissionTest, KernelNeedsNoHandshakeAndHasNoFinalWrites) {
+  TestClient& client = OpenConnection(PeerKind::kKernel);
+  EXPECT_EQ(ExchangeRequest(client, EncodeRequest(kWrite, 0, 512)), EncodeReply());
+  client.undelivered_output = EncodeRequest(kWrite, 0, 1024) + EncodeRequest(kDisconnect, 0, 0);
+  client.connection.reset();
+  server.CloseDroppedConnections();
+  EXPECT_FALSE(server.HasActiveSession());
+  EXPECT_EQ(DrainDevice(), 0);
+}
+
 TEST_F(TransmissionTest, WritesBeforeDisconnectSurviveHangupAndPrecedeLaterConnection) {
   TestClient& client = ConnectSimple();
   SendRequests(client, EncodeRequest(kWrite, 0, 512), Session::kMaxRequestCount);

@@ -131,5 +131,18 @@ TEST_F(GuestHostsTest, GrantCarriesTheHostsThroughARestore) {
   }
 }
 
+TEST_F(GuestHostsTest, DeviceRequestLastsUntilItsHostIsDetached) {
+  const auto attach = [&](const std::string& host, AttachKind kind, bool maps_device) {
+    RecordDeviceRequest(volume_, host, maps_device);
+    EXPECT_TRUE(AssignHost(volume_, host, kind, kTestTime).ok());
+    return MakeAssignment(volume_, host)->maps_device();
+  };
+  EXPECT_TRUE(attach("host0", AttachKind::kGuest, true));
+  EXPECT_FALSE(attach("host1", AttachKind::kStandby, false));
+  EXPECT_TRUE(attach("host0", AttachKind::kTakeover, false));
+  EXPECT_FALSE(attach("host1", AttachKind::kTakeover, false));
+  EXPECT_FALSE(attach("host0", AttachKind::kTakeover, false));
+}
+
 }  // namespace
 }  // namespace sidewinder

@@ -1,0 +1,217 @@
+#include "frontend/kernel_nbd/nbd_driver.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/nbd-netlink.h>
+#include <netlink/genl/ctrl.h>
+#include <netlink/genl/genl.h>
+#include <sys/prctl.h>
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+
+#include "absl/functional/function_ref.h"
+#include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_replace.h"
+#include "absl/strings/strip.h"
+#include "base/status_macros.h"
+#include "base/types.h"
+#include "frontend/nbd/nbd_protocol.h"
+#include "service/files.h"
+
+namespace sidewinder::kernel_nbd {
+namespace {
+
+constexpr uint64_t kDeadConnectionTimeoutSeconds = uint64_t{10} * 365 * 24 * 3600;
+// Without the flags for flush and FUA the device is write-through: every acknowledged write is durable.
+constexpr uint64_t kServerFlags = nbd::kHasFlags | nbd::kSendTrim | nbd::kSendWriteZeroes;
+
+constexpr std::pair<std::string_view, std::string_view> kQueueSettings[] = {
+    // Without NBD_ATTR_TIMEOUT, this timeout never closes the connection. It repeats a request if the
+    // connection has been replaced, which the block layer's timer can delay by another second.
+    {"io_timeout", "750"},
+    // A scheduler changes the tag of a request whose transmission a signal interrupts, which loses its reply.
+    {"scheduler", "none"},
+    // The driver's 128 requests must fit NbdServer::kMaxConnectionBytes. If unread replies paused the
+    // session, the driver's sender, timeout handler and receiver could wait for each other.
+    {"max_sectors_kb", "512"}};
+
+int StoreDeviceIndex(nl_msg* reply, void* index) {
+  if (const nlattr* attribute = nlmsg_find_attr(nlmsg_hdr(reply), GENL_HDRLEN, NBD_ATTR_INDEX))
+    *static_cast<uint32_t*>(index) = nla_get_u32(attribute);
+  return NL_OK;
+}
+
+int StoreErrorNumber(sockaddr_nl* /*address*/, nlmsgerr* error, void* error_number) {
+  *static_cast<int*>(error_number) = -error->error;
+  return NL_STOP;
+}
+
+// Returns the index in the reply, if it has one. A message is a page long, so every attribute fits.
+absl::StatusOr<uint32_t> RunCommand(uint8_t command, absl::FunctionRef<void(nl_msg*)> add_attributes) {
+  const std::unique_ptr<nl_sock, decltype(&nl_socket_free)> socket(nl_socket_alloc(), nl_socket_free);
+  const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> message(nlmsg_alloc(), nlmsg_free);
+  const auto make_error = [](int result) {
+    return absl::UnavailableError(fmt::format("netlink failed: {}", nl_geterror(result)));
+  };
+  if (!socket || !message) return make_error(NLE_NOMEM);
+  if (const int result = genl_connect(socket.get()); result < 0) return make_error(result);
+  const int family = genl_ctrl_resolve(socket.get(), NBD_GENL_FAMILY_NAME);
+  if (family == -NLE_OBJ_NOTFOUND) {
+    return absl::FailedPreconditionError(
+        "the kernel's nbd driver is not loaded, or the daemon is in a network namespace that cannot reach "
+        "it; "
+        "run `modprobe nbd` on that host");
+  }
+  if (family < 0) return make_error(family);
+
+  uint32_t index = 0;
+  int error_number = 0;
+  nl_socket_modify_cb(socket.get(), NL_CB_VALID, NL_CB_CUSTOM, StoreDeviceIndex, &index);
+  nl_socket_modify_err_cb(socket.get(), NL_CB_CUSTOM, StoreErrorNumber, &error_number);
+  genlmsg_put(message.get(), NL_AUTO_PORT, NL_AUTO_SEQ, family, 0, 0, command, NBD_GENL_VERSION);
+  add_attributes(message.get());
+  int result = nl_send_auto(socket.get(), message.get());
+  if (result >= 0) result = nl_wait_for_ack(socket.get());
+  if (error_number != 0)
+    return absl::ErrnoToStatus(error_number, fmt::format("the nbd driver refused command={}", command));
+  if (result < 0) return make_error(result);
+  return index;
+}
+
+void AddSocket(nl_msg* message, const FileDescriptor& socket) {
+  nlattr* const sockets = nla_nest_start(message, NBD_ATTR_SOCKETS);
+  nlattr* const item = nla_nest_start(message, NBD_SOCK_ITEM);
+  nla_put_u32(message, NBD_SOCK_FD, socket.get());
+  nla_nest_end(message, item);
+  nla_nest_end(message, sockets);
+}
+
+absl::Status ReconfigureDevice(const Device& device, absl::FunctionRef<void(nl_msg*)> add_attributes) {
+  // The driver compares the identifier too, but accepts any for a device that has none.
+  const auto identifier = ReadFile(fmt::format("/sys/block/nbd{}/backend", device.index));
+  absl::Status status = identifier.status();
+  if (status.ok() && *identifier != device.identifier + "\n") status = absl::NotFoundError("");
+  if (status.ok()) {
+    status = RunCommand(NBD_CMD_RECONFIGURE, [&](nl_msg* message) {
+               nla_put_u32(message, NBD_ATTR_INDEX, device.index);
+               nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, device.identifier.c_str());
+               add_attributes(message);
+             }).status();
+  }
+  if (!absl::IsNotFound(status) && !absl::IsInvalidArgument(status)) return status;
+  return absl::NotFoundError(GetDeviceNodePath(device.index) + " has been disconnected");
+}
+
+absl::Status ConfigureQueue(uint32_t index) {
+  for (const auto& [name, value] : kQueueSettings) {
+    const std::string path = fmt::format("/sys/block/nbd{}/queue/{}", index, name);
+    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    if (!file.IsOpen() || write(file.get(), value.data(), value.size()) < 0)
+      return absl::ErrnoToStatus(errno, "cannot write " + path);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void PrepareProcess() {
+  prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0);  // CheckSupport reports a failure.
+  prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0);
+}
+
+absl::Status CheckSupport() {
+  static std::atomic<bool> has_permission = false;  // The driver logs each test of the permission.
+  const auto add_index = [](nl_msg* message) { nla_put_u32(message, NBD_ATTR_INDEX, 0); };
+  if (has_permission) return RunCommand(NBD_CMD_STATUS, add_index).status();
+  // The driver checks the capability first, and then refuses a command without an index.
+  const absl::Status status = RunCommand(NBD_CMD_DISCONNECT, [](nl_msg*) {}).status();
+  const auto make_error = [](std::string_view requirement) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the host daemon lacks {}; start it with the packaged systemd unit, or as root", requirement));
+  };
+  if (absl::IsPermissionDenied(status)) return make_error("CAP_SYS_ADMIN");
+  if (!absl::IsInvalidArgument(status)) SW_RETURN_IF_ERROR(status);
+  if (prctl(PR_GET_IO_FLUSHER, 0, 0, 0, 0) != 1) return make_error("CAP_SYS_RESOURCE");
+  if (!FileDescriptor(open("/sys/module/nbd/uevent", O_WRONLY | O_CLOEXEC)).IsOpen())
+    return make_error("CAP_DAC_OVERRIDE or a writable /sys");
+  has_permission = true;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Device> ConnectDevice(const std::string& identifier, uint64_t size,
+                                     const FileDescriptor& socket) {
+  // An empty device gets no request. One would keep the default timeout, and delay the queue's settings.
+  const auto add_attributes = [&](nl_msg* message) {
+    nla_put_u64(message, NBD_ATTR_SIZE_BYTES, 0);
+    nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kSectorSize);
+    nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kDeadConnectionTimeoutSeconds);
+    nla_put_u64(message, NBD_ATTR_SERVER_FLAGS, kServerFlags);
+    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, identifier.c_str());
+    AddSocket(message, socket);
+  };
+  SW_RETURN_IF_ERROR(CheckSupport());
+  Device device{.identifier = identifier};
+  SW_ASSIGN_OR_RETURN(device.index, RunCommand(NBD_CMD_CONNECT, add_attributes));
+  absl::Status status = ConfigureQueue(device.index);
+  if (status.ok()) status = ResizeDevice(device, size);
+  if (status.ok()) return device;
+  DisconnectDevice(identifier).IgnoreError();
+  return status;
+}
+
+absl::Status ReconnectDevice(const Device& device, const FileDescriptor& socket) {
+  return ReconfigureDevice(device, [&](nl_msg* message) { AddSocket(message, socket); });
+}
+
+absl::Status ResizeDevice(const Device& device, uint64_t size) {
+  return ReconfigureDevice(device, [&](nl_msg* message) { nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size); });
+}
+
+absl::Status DisconnectDevice(const std::string& identifier) {
+  const std::map<std::string, uint32_t> indexes = ListIndexesByIdentifier();
+  const auto entry = indexes.find(identifier);
+  if (entry == indexes.end()) return absl::OkStatus();
+  return RunCommand(NBD_CMD_DISCONNECT,
+                    [&](nl_msg* message) { nla_put_u32(message, NBD_ATTR_INDEX, entry->second); })
+      .status();
+}
+
+std::map<std::string, uint32_t> ListIndexesByIdentifier() {
+  std::map<std::string, uint32_t> indexes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/sys/block", error), end; entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    uint32_t index = 0;
+    if (!name.starts_with("nbd") || !absl::SimpleAtoi(name.substr(3), &index)) continue;
+    if (const auto text = ReadFile(entry->path() / "backend"); text.ok())
+      indexes[std::string(absl::StripSuffix(*text, "\n"))] = index;
+  }
+  return indexes;
+}
+
+bool IsDeviceMounted(const std::string& node_path) {
+  const std::string mounts = ReadFile("/proc/self/mountinfo").value_or("");
+  const std::string name = std::filesystem::path(node_path).filename();
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/sys/class/block", error), end; entry != end;
+       entry.increment(error)) {
+    const std::string entry_name = entry->path().filename();
+    if (entry_name != name && !entry_name.starts_with(name + "p")) continue;
+    const std::string number =
+        absl::StrReplaceAll(ReadFile(entry->path() / "dev").value_or("none"), {{"\n", ""}});
+    // Btrfs lists another device number, and some programs mount the link instead of the node.
+    if (absl::StrContains(mounts, " " + number + " ") ||
+        absl::StrContains(mounts, " /dev/" + entry_name + " ") ||
+        (!std::filesystem::is_empty(entry->path() / "holders", error) && !error))
+      return true;
+  }
+  return false;
+}
+
+std::string GetDeviceNodePath(uint32_t index) { return fmt::format("/dev/nbd{}", index); }
+
+}  // namespace sidewinder::kernel_nbd

@@ -1,0 +1,240 @@
+"""Kernel block devices, in a Linux guest that runs the cluster. The checks share one boot."""
+
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from harness import MAX_GUEST_WAIT_MS, wait_until
+from harness.host_guest import HostGuest
+
+MIB = 1 << 20
+
+
+def create_device(guest, name, size="64M"):
+    guest.run_sidewinder("volume", "create", name, "--size", size)
+    return guest.attach_device(name)
+
+
+def run_check(guest, command):
+    return guest.run(f"if {command}; then echo passed; fi 2>/dev/null").endswith("passed\n")
+
+
+def format_write(text, target):
+    """Returns a command that writes `text` to the first sector."""
+    return f"echo {text} | /usr/bin/dd of={target} bs=512 conv=sync,notrunc oflag=direct status=none"
+
+
+def read_text(guest, path):
+    return guest.run(f"/usr/bin/dd if={path} count=1 iflag=direct status=none").strip("\0\n")
+
+
+def hold_open(guest, path):
+    """Returns the device node, which a process then keeps open, and that process's id."""
+    node = guest.run(f"readlink {path}").strip()
+    return node, guest.run(f"exec 3<{node}; sleep 3600 >/dev/null 2>&1 & echo $!").strip()
+
+
+def count_writes(guest, path):
+    return int(guest.run(f"cat /sys/block/$(basename $(readlink {path}))/stat").split()[4])
+
+
+def wait_for_writes(guest, path):
+    target_count = count_writes(guest, path) + 50
+    wait_until(lambda: count_writes(guest, path) >= target_count, "the device completes writes")
+
+
+@contextmanager
+def verify_io(guest, path):
+    """Writes and verifies during the block. The yielded dictionary then has `max_wait_ms`."""
+    process_id = guest.run(
+        f"rm -f /tmp/exited; (fio --name=verify --filename={path} --thread --direct=1 --ioengine=libaio "
+        "--iodepth=8 --rw=randwrite --bs=4k --size=8M --verify=crc32c --verify_backlog=32 --rate_iops=100 "
+        "--loops=10000 --output-format=json --output=/tmp/report & "
+        "echo $! >/tmp/pid; wait; touch /tmp/exited) >/dev/null 2>&1 & "
+        "until [ -s /tmp/pid ]; do sleep 0.1; done; cat /tmp/pid; rm /tmp/pid").strip()
+    result = {}
+    wait_for_writes(guest, path)
+    yield result
+    wait_for_writes(guest, path)
+    guest.run(f"kill -INT {process_id}; until [ -e /tmp/exited ]; do sleep 0.1; done")
+    report = guest.read_fio_report("/tmp/report")
+    assert report["error"] == 0 and report["read"]["total_ios"] > 0
+    assert guest.list_io_errors() == []
+    result["max_wait_ms"] = max(report[kind]["lat_ns"]["max"] for kind in ("read", "write")) / 1e6
+    print(result)
+
+
+def wait_until_healthy(guest, name):
+    wait_until(lambda: guest.run_json("volume", "show", name)["state"] == "healthy", f"{name} is healthy")
+
+
+def start_host(guest, name, **options):
+    def count_starts():
+        return int(guest.run(f"cat /tmp/cluster/{name}/*log | grep -c 'is listening'"))
+
+    start_count = count_starts()
+    guest.run_sidewinder("cluster", "start", name, **options)
+    wait_until(lambda: count_starts() > start_count, f"{name} listens")
+
+
+def check_refusals(guest):
+    def expect_refusal(reason):
+        with pytest.raises(RuntimeError, match=f"host1 cannot map a block device: .*{reason}"):
+            guest.attach_device("refused", "host1", "--takeover")
+
+    guest.run_sidewinder("volume", "create", "refused", "--size", "64M")
+    guest.run_sidewinder("volume", "attach", "refused", "--host", "host0")
+    expect_refusal("modprobe nbd")
+    guest.run("insmod /nbd.ko nbds_max=2")
+    for capability in ("sys_admin", "sys_resource"):
+        guest.run_sidewinder("cluster", "kill", "host1")
+        start_host(guest, "host1", dropped_capability=capability)
+        expect_refusal(f"CAP_{capability.upper()}")
+    guest.run_sidewinder("cluster", "kill", "host1")
+    start_host(guest, "host1")
+    assert guest.run_json("volume", "show", "refused")["host"] == "host0"
+    assert not run_check(guest, "ls /sys/block/nbd*/backend")
+
+
+def check_file_system(guest):
+    path = create_device(guest, "mounted")
+    guest.run(f"/usr/bin/mke2fs -q -t ext4 {path} && mount {path} /mnt")
+    guest.run("head -c 8000000 /dev/urandom >/tmp/data")
+    guest.run_sidewinder("cluster", "kill", "host0")
+    guest.run("(cp /tmp/data /mnt && sync && touch /tmp/synced) >/dev/null 2>&1 &")
+    start_host(guest, "host0")
+    wait_until(lambda: run_check(guest, "test -e /tmp/synced"), "the copy completes")
+    guest.run_sidewinder("volume", "resize", "mounted", "--size", "128M")
+    wait_until(lambda: int(guest.run(f"blockdev --getsize64 {path}")) == 128 * MIB, "the device grows")
+    with pytest.raises(RuntimeError, match="is mounted"):
+        guest.run_sidewinder("volume", "detach", "mounted")
+    guest.run(f"resize2fs {path} && fstrim /mnt && umount /mnt")
+    guest.run_sidewinder("volume", "detach", "mounted")
+    assert not run_check(guest, f"test -L {path}")
+    path = guest.attach_device("mounted", "host1")
+    guest.run(f"e2fsck -fn {path} && mount {path} /mnt && cmp /tmp/data /mnt/data && umount /mnt")
+    guest.run(f"blkdiscard {path} && cmp -n 1048576 {path} /dev/zero")
+    assert guest.list_io_errors() == []
+
+
+def check_faults(guest):
+    path = create_device(guest, "faults")
+    for action in ("kill", "stop"):
+        with verify_io(guest, path):
+            # The pause leaves requests in the socket, which the kernel has to repeat.
+            if action == "kill":
+                guest.run_sidewinder("cluster", "pause", "host0")
+            guest.run_sidewinder("cluster", action, "host0")
+            start_host(guest, "host0")
+    wait_until_healthy(guest, "faults")
+    with verify_io(guest, path) as result:
+        guest.run_sidewinder("fault", "freeze", "server0")
+    assert result["max_wait_ms"] < MAX_GUEST_WAIT_MS
+    guest.run_sidewinder("fault", "clear", "server0")
+    wait_until_healthy(guest, "faults")
+    reconnect_count = guest.run("dmesg | grep -c 'reconnected socket'")
+    with verify_io(guest, path) as result:
+        guest.run_sidewinder("cluster", "pause", "server0", "server1")
+        time.sleep(4)
+        guest.run_sidewinder("cluster", "resume", "server0", "server1")
+    assert result["max_wait_ms"] > 4000
+    assert guest.run("dmesg | grep -c 'reconnected socket'") == reconnect_count
+    wait_until_healthy(guest, "faults")
+
+
+def check_live_migration(guest):
+    source = create_device(guest, "migrated")
+    guest.run(format_write("source", source))
+    destination = guest.attach_device("migrated", "host1", "--standby")
+    assert read_text(guest, destination) == "source"
+    guest.run(format_write("destination", destination))
+    assert guest.run_json("volume", "show", "migrated")["device_path"] == destination
+    guest.run_sidewinder("volume", "detach", "migrated", "--host", "host0")
+    assert not run_check(guest, f"test -L {source}")
+    assert read_text(guest, destination) == "destination"
+
+
+def check_undone_migration(guest):
+    source = create_device(guest, "undone")
+    destination = guest.attach_device("undone", "host1", "--standby")
+    node, process_id = hold_open(guest, destination)
+    guest.run(format_write("destination", node))
+    guest.run(format_write("resumed", source))
+    assert not run_check(guest, format_write("stale", node))
+    assert read_text(guest, source) == "resumed"
+    guest.run(f"kill {process_id}")
+
+
+def check_socket_is_read_only(guest):
+    guest.run(format_write("device", create_device(guest, "exclusive")))
+    uri = guest.run_json("volume", "show", "exclusive")["nbd_uri"]
+    assert not run_check(guest, f"head -c 512 /dev/zero | nbdcopy - '{uri}'")
+    assert guest.run(f"nbdcopy '{uri}' - | head -c 6; echo") == "device\n"
+
+
+def check_detach_and_index_reuse(guest):
+    path = create_device(guest, "first")
+    guest.run(format_write("first", path))
+    node, process_id = hold_open(guest, path)
+    guest.run_sidewinder("volume", "detach", "first")
+    assert guest.attach_device("first") == path
+    assert not run_check(guest, format_write("stale", node))
+    assert read_text(guest, path) == "first"
+
+    guest.run(f"kill {process_id}")
+    guest.run_sidewinder("volume", "detach", "first")
+    other_path = create_device(guest, "second")
+    assert guest.run(f"readlink {other_path}").strip() == node
+    assert not run_check(guest, f"test -L {path}")
+    assert read_text(guest, other_path) == ""
+    guest.run_sidewinder("volume", "attach", "first", "--host", "host0")
+    assert guest.run_json("volume", "show", "first")["device_path"] is None
+
+
+def check_missed_takeover(guest):
+    """A write waits in the kernel while the volume leaves its host and is written elsewhere."""
+    path = create_device(guest, "fenced")
+    node, process_id = hold_open(guest, path)
+    guest.run_sidewinder("cluster", "kill", "host0")
+    guest.run(f"({format_write('stale', node)}; echo $? >/tmp/status) >/dev/null 2>&1 &")
+    other_path = guest.attach_device("fenced", "host1", "--takeover")
+    guest.run(format_write("current", other_path))
+    assert not run_check(guest, "test -e /tmp/status")
+    start_host(guest, "host0")
+    wait_until(lambda: run_check(guest, "test -s /tmp/status"), "the write ends")
+    assert guest.run("cat /tmp/status") == "1\n"
+    assert not run_check(guest, f"test -L {path}")
+    assert guest.attach_device("fenced", "host0", "--takeover") == path
+    assert not run_check(guest, format_write("stale", node))
+    assert read_text(guest, path) == "current"
+    guest.run(f"kill {process_id}")
+
+
+def check_lost_run_directory(guest):
+    """As after a reboot, the same path leads to a new device."""
+    path = create_device(guest, "rebooted")
+    guest.run(format_write("saved", path))
+    node, _ = hold_open(guest, path)
+    guest.run_sidewinder("cluster", "kill", "host0")
+    guest.run("rm -r /tmp/cluster/host0/run/*")
+    start_host(guest, "host0")
+    wait_until(lambda: run_check(guest, f"test -b {path}"), "the path returns")
+    assert not run_check(guest, format_write("stale", node))
+    assert read_text(guest, path) == "saved"
+
+
+@pytest.mark.isolated
+def test_kernel_block_device():
+    with HostGuest() as guest:
+        try:
+            guest.start_cluster()
+            for check in (check_refusals, check_file_system, check_faults, check_live_migration,
+                          check_undone_migration, check_socket_is_read_only, check_detach_and_index_reuse,
+                          check_missed_takeover, check_lost_run_directory):
+                start_time = time.monotonic()
+                check(guest)
+                print(f"{check.__name__} took {time.monotonic() - start_time:.1f} s")
+        except Exception:
+            print(guest.run("dmesg | tail -n 40; tail -n 40 /tmp/cluster/host*/*log; true", timeout=20))
+            raise
