@@ -5,7 +5,7 @@ import re
 import socket
 import subprocess
 from pathlib import Path
-from typing import Any, Optional, Sequence
+from typing import Any, Optional, Self, Sequence
 from urllib.parse import parse_qs, urlparse
 
 from .guest_image import INITRAMFS_PATH, KERNEL_PATH, READY_MARKER, build_guest_image
@@ -64,7 +64,7 @@ class Guest:
         if "-incoming" not in qemu_arguments:
             self._read_console_until(READY_MARKER + "\n", BOOT_TIMEOUT_SECONDS)
 
-    def __enter__(self) -> "Guest":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:

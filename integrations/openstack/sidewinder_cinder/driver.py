@@ -32,6 +32,8 @@ OPTIONS = [
                help="Lists the controllers and the certificate, in the format of Sidewinder's admin.toml."),
     cfg.StrOpt("sidewinder_image_host", default="$host",
                help="Name of the Sidewinder host daemon on this machine, through which images are copied."),
+    cfg.StrOpt("sidewinder_frontend", default="vhost-user", choices=("vhost-user", "kernel-nbd"),
+               help="How volumes reach guests. kernel-nbd is slower, and needs no Nova driver."),
     cfg.IntOpt("sidewinder_call_timeout", default=40, min=1,
                help="Seconds for which one API call is retried. Keep it below rpc_response_timeout."),
 ]
@@ -73,6 +75,10 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
     def get_driver_options() -> list[Any]:
         return OPTIONS
 
+    @property
+    def _maps_devices(self) -> bool:
+        return bool(self.configuration.sidewinder_frontend == "kernel-nbd")
+
     def do_setup(self, context: Context) -> None:
         path = Path(self.configuration.sidewinder_config_file)
         try:
@@ -100,7 +106,7 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
             "driver_version": self.VERSION,
             "storage_protocol": CONNECTION_TYPE,
             "multiattach": False,
-            "online_extend_support": True,
+            "online_extend_support": not self._maps_devices,  # Nova cannot extend the type "local".
             "shared_targets": False,
         }
         try:
@@ -150,7 +156,10 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
     def initialize_connection(self, volume: Volume, connector: Connector) -> dict[str, object]:
         with run_operation("initialize_connection", volume.name):
             endpoint = volume_operations.attach_volume(self._client, volume.name, connector["host"],
-                                                       list_recorded_hosts(volume))
+                                                       list_recorded_hosts(volume), self._maps_devices)
+        if self._maps_devices:
+            return {"driver_volume_type": "local",
+                    "data": {"volume_id": volume.id, "device_path": endpoint.device_path, "discard": True}}
         return {"driver_volume_type": CONNECTION_TYPE,
                 "data": {"volume_id": volume.id, "vhost_user_socket_path": endpoint.vhost_user_socket_path}}
 

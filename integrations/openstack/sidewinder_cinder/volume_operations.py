@@ -81,17 +81,24 @@ def delete_volume(client: AdminClient, name: str) -> None:
         retry_refusals(try_delete)
 
 
-def attach_volume(client: AdminClient, name: str, host: str, recorded_hosts: Collection[str]) -> Message:
+def attach_volume(client: AdminClient, name: str, host: str, recorded_hosts: Collection[str],
+                  maps_device: bool = False) -> Message:
     """Returns the endpoint on `host`. It is a standby if one of Cinder's `recorded_hosts` is the owner."""
     def try_attach() -> Message:
         volume = remove_stale_attachments(client, name, expected_hosts={host, *recorded_hosts})
         if host not in get_endpoints(volume):
-            volume = client.call("AttachVolume", name=name, host=host, standby=bool(volume.attachment.host))
+            volume = client.call("AttachVolume", name=name, host=host, standby=bool(volume.attachment.host),
+                                 maps_device=maps_device)
         if host not in get_endpoints(volume):
             raise ApiError("ABORTED", f"a concurrent request detached volume {name} from {host}")
         if volume.state == volume.STALLED:
             LOG.warning("The I/O of volume %s on %s waits: %s", name, host, volume.wait_reason)
-        return get_endpoints(volume)[host]
+        endpoint = get_endpoints(volume)[host]
+        if bool(endpoint.device_path) != maps_device:
+            raise exception.VolumeIsBusy(f"volume {name} has another front end on {host}; detach it first")
+        if endpoint.device_error:
+            raise ApiError("FAILED_PRECONDITION", f"{host} has no block device: {endpoint.device_error}")
+        return endpoint
 
     return retry_refusals(try_attach)
 
