@@ -92,6 +92,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Placement and repair](repair-planning.md)
 - [Automatic moves](automatic-moves.md)
 - [Three replicas](three-replicas.md)
+- [Quorum mode](quorum-mode.md)
 - [Failure domains of hosts, and a lost rack](failure-domains.md)
 - [An etcd that goes back in time](etcd-restore.md)
 - [Evidence that survives a restore](permanent-evidence.md)

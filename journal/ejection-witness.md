@@ -1,5 +1,7 @@
 # Which witness commits an ejection
 
+[Quorum mode](quorum-mode.md) has since replaced this setting, and the benchmark is now `bench/control_plane_pause.py`.
+
 ## Problem
 
 Before a host acknowledges a write that only one replica has, a third party must know that the other is stale. The

@@ -33,6 +33,7 @@ void EncodeReplica(const ReplicaStatus& replica, pb::AttachmentStatus::Replica& 
   message.set_is_resync_stuck(replica.is_resync_stuck);
   message.set_has_repairable_damage(replica.has_repairable_damage);
   message.set_missing_snapshot_count(replica.missing_snapshot_count);
+  message.set_is_required(replica.is_required);
   message.set_is_missing(replica.is_missing);
   message.set_is_rolled_back(replica.is_rolled_back);
   message.set_is_excluded(replica.is_excluded);

@@ -135,6 +135,10 @@ std::string FormatVolumeDetails(const Arguments& arguments, const Volume& volume
   const auto add_row_if = [&](bool condition, const std::string& label, const std::string& value) {
     if (condition) rows.push_back({label, value});
   };
+  add_row_if(!volume.fencing().empty(), "fencing:",
+             volume.fencing() == volume.effective_fencing()
+                 ? volume.fencing()
+                 : fmt::format("{} requested, {} in effect", volume.fencing(), volume.effective_fencing()));
   add_row_if(!volume.wait_reason().empty(), "waiting:", volume.wait_reason());
   if (volume.has_activity())
     std::ranges::copy(FormatActivityRows(volume.activity()), std::back_inserter(rows));

@@ -3,6 +3,7 @@
 #include "controller/operations/access_operations.h"
 #include "controller/operations/attachment_operations.h"
 #include "controller/operations/cluster_identity.h"
+#include "controller/operations/fencing_operations.h"
 #include "controller/operations/maintenance_operations.h"
 #include "controller/operations/move_operations.h"
 #include "controller/operations/node_operations.h"
@@ -40,6 +41,8 @@ class AdminService final : public admin::AdminService::Service {
   SW_ADMIN_METHOD(ResizeVolume, ResizeVolumeRequest, Volume, sidewinder::ResizeVolume(context, request))
   SW_ADMIN_METHOD(SetVolumeLimits, SetVolumeLimitsRequest, Volume,
                   sidewinder::SetVolumeLimits(context, request))
+  SW_ADMIN_METHOD(SetVolumeFencing, SetVolumeFencingRequest, Volume,
+                  sidewinder::SetVolumeFencing(context, request))
   SW_ADMIN_METHOD(SetReplicaCount, SetReplicaCountRequest, Volume, ChangeReplicaCount(context, request))
   SW_ADMIN_METHOD(SalvageVolume, SalvageVolumeRequest, SalvageVolumeReply,
                   sidewinder::SalvageVolume(context, request))

@@ -20,6 +20,8 @@ absl::StatusOr<ControllerConfig> ReadControllerConfig(const std::filesystem::pat
   policy.max_unavailable_server_fraction =
       reader.GetNumber("max_unavailable_server_fraction", 0, 1, policy.max_unavailable_server_fraction);
   policy.scrub_interval = reader.GetDuration("scrub_interval", policy.scrub_interval);
+  policy.is_quorum_default = reader.GetChoice("default_fencing", {"all", "quorum"}, "all") == "quorum";
+  policy.trusts_etcd_after_restart = reader.GetBool("trust_etcd_after_restart", false);
   SW_RETURN_IF_ERROR(reader.Finish());
   return config;
 }

@@ -173,6 +173,7 @@ absl::Status ControllerSession::PublishController() {
   value.mutable_controller()->set_version(GetProgramVersion());
   value.mutable_controller()->set_supports_replica_count(true);
   value.mutable_controller()->set_supports_snapshots(true);
+  value.mutable_controller()->set_supports_quorum(true);
   pb::TrafficRates& traffic = *value.mutable_controller()->mutable_traffic();
   {
     const std::lock_guard lock(mutex_);

@@ -41,6 +41,7 @@ absl::StatusOr<Duration> HostHeartbeatSender::SendHeartbeat() {
   registration.set_version(GetProgramVersion());
   registration.set_supports_replica_count(true);
   registration.set_supports_snapshots(true);
+  registration.set_supports_quorum(true);
   registration.set_failure_domain(context_.config.failure_domain);
   registration.set_control_address(context_.config.node.rpc.advertise_address);
   registration.set_socket_directory(context_.config.sockets.directory);

@@ -36,9 +36,6 @@ MirrorConfig ReadMirrorConfig(ConfigReader& reader) {
   config.request_deadline = reader.GetDuration("mirror.request_deadline", config.request_deadline);
   config.poll_interval = reader.GetDuration("mirror.poll_interval", config.poll_interval);
   config.unavailable_timeout = reader.GetDuration("mirror.unavailable_timeout", config.unavailable_timeout);
-  if (reader.GetChoice("mirror.ejection_witness", {"state_file", "etcd"}, "state_file") == "etcd") {
-    config.ejection_witness = EjectionWitness::kEtcd;
-  }
   std::string invalid_field;
   if (const absl::Status status = ValidateMirrorConfig(config, &invalid_field); !status.ok())
     reader.RejectValue("mirror." + invalid_field, std::string(status.message()));

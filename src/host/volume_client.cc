@@ -65,6 +65,7 @@ void VolumeClient::AcquireVolume(uint64_t session_id, uint64_t expected_generati
                                  ResultCallback<pb::Grant> callback) {
   pb::AcquireVolumeRequest request;
   request.set_session_id(session_id);
+  request.set_supports_quorum(true);
   request.set_expected_generation(expected_generation);
   auto store_grant = [this, callback = std::move(callback)](absl::StatusOr<pb::Grant> grant) mutable {
     if (grant.ok()) AdoptSignedGrant(grant->signed_grant());

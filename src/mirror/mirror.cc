@@ -52,7 +52,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void Read(ByteRange range, ResultCallback<BufferList> callback) override {
     AdmitRequest(read_gate_, &RequestGate::undecided_requests, std::move(callback),
                  [this, range](MonotonicTime arrival_time, auto done) {
-                   StartRead(range, arrival_time, std::move(done));
+                   StartRead(range, arrival_time, confirmer_.GuardRead<BufferList>(std::move(done)));
                  });
   }
 
@@ -66,9 +66,11 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   }
 
   void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override {
-    AdmitRequest(
-        read_gate_, &RequestGate::uncommitted_requests, std::move(callback),
-        [this, range](MonotonicTime, auto done) { read_path_.GetAllocatedRanges(range, std::move(done)); });
+    AdmitRequest(read_gate_, &RequestGate::uncommitted_requests, std::move(callback),
+                 [this, range](MonotonicTime, auto done) {
+                   read_path_.GetAllocatedRanges(
+                       range, confirmer_.GuardRead<std::vector<ByteRange>>(std::move(done)));
+                 });
   }
 
   void UpdateLayout(const pb::VolumeLayout& layout) override {
@@ -124,7 +126,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   MirrorStatus GetStatus() const override {
     MirrorStatus status = BuildStatusReport(context_);
-    status.ejection_count = membership_.ejection_count();
+    membership_.AddToStatus(status);
     for (ReplicaStatus& replica : status.replicas)
       replica.is_resync_stuck = watchdog_.IsStuck(replica.replica_id);
     status.scrub_remaining_bytes = scrubber_.GetRemainingByteCount();
@@ -264,6 +266,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     write_failure_monitor_.Advance();
     write_path_.Advance();
     read_path_.Advance();
+    confirmer_.Advance();
     if (!context_.attach.is_serving() || !detach_callbacks_.empty()) return;
     reconciler_.Advance();
     repairer_.Advance();
@@ -379,6 +382,7 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     DisconnectReplicas();
     context_.environment.state_file.EraseState();
     read_path_.FailReads(MakeStoppedError());
+    confirmer_.FailReads(MakeStoppedError());
     write_path_.FailWrites(MakeStoppedError());
     scrubber_.Finish(MakeStoppedError());
     snapshots_.FailRequests(MakeStoppedError());
@@ -419,10 +423,11 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
 
   MirrorContext context_;
   WritePath write_path_{context_};
-  ReadPath read_path_{context_, write_path_};
+  ReadConfirmer confirmer_{context_};
+  ReadPath read_path_{context_, write_path_, confirmer_};
   Membership membership_{context_, write_path_};
   StallDetector detector_{context_, write_path_};
-  Ejector ejector_{context_, detector_, membership_};
+  Ejector ejector_{context_, detector_, confirmer_, membership_};
   Reconciler reconciler_{context_, write_path_, read_path_};
   DamageRepairer repairer_{context_, write_path_, read_path_};
   ResyncWatchdog watchdog_{context_};

@@ -5,8 +5,6 @@
 
 namespace sidewinder {
 
-enum class EjectionWitness { kStateFile, kEtcd };
-
 struct MirrorConfig {
   // A replica that a write waits for is ejected after this long without progress on its disk.
   Duration stall_timeout = kDefaultStallTimeout;
@@ -18,10 +16,6 @@ struct MirrorConfig {
   Duration unavailable_timeout = 90s;
   // How often a resync records its progress. Not a setting: only the simulator varies it.
   Duration resync_checkpoint_interval = 250ms;
-  // kEtcd makes every commit wait for etcd, so declaring a server lost can never lose a write. It is off
-  // because an ejection then blocks while the control plane is down. Turn it on where a safe forced attach
-  // matters more than the 2 s bound. See journal/ejection-witness.md.
-  EjectionWitness ejection_witness = EjectionWitness::kStateFile;
 };
 
 // Refuses values that cannot meet the 2 s bound or that would eject a replica for a 300 ms pause.

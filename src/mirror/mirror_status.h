@@ -32,6 +32,7 @@ struct ReplicaStatus {
   bool is_resync_stuck = false;
   bool has_repairable_damage = false;
   uint32_t missing_snapshot_count = 0;
+  bool is_required = false;  // Only in quorum mode: writes wait for it.
 };
 
 // Totals since the mirror was created.

@@ -19,7 +19,7 @@ enum class ReplicaRole {
   kStale,    // Receives no writes.
   kTarget,   // Being resynced: receives writes, but they do not wait for it.
   kJoining,  // Writes wait for it. It serves no reads and cannot be a survivor.
-  kLeaving,  // As kJoining, between its ejection and etcd's confirmation (EjectionWitness::kEtcd only).
+  kLeaving,  // As kJoining, between its ejection and etcd's confirmation in quorum mode.
   kInSync,
 };
 

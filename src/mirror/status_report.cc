@@ -42,6 +42,7 @@ MirrorStatus BuildStatusReport(const MirrorContext& context) {
                                .resync_copied_bytes = replica->difference.copied_bytes()});
     status.replicas.back().has_repairable_damage =
         replica->IsInSync() && replica->damage.damaged_ranges().GetRuns() != status.unreadable_ranges;
+    status.replicas.back().is_required = context.attach.is_quorum_mode() && replica->IsRequired();
     if (!replica->IsInSync()) disputed_blocks.Add(replica->difference.disputed_blocks());
     has_resync |= status.replicas.back().state == ReplicaState::kResyncing;
     if (replica->IsInSync() && !replica->IsWorking())

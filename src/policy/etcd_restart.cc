@@ -90,13 +90,27 @@ absl::Status CheckNamesCurrent(const Topology& topology) {
 }
 
 bool DependsOnRestart(const pb::VolumeRecord& volume, const Topology& topology) {
-  return !CheckCleanFlagCurrent(volume, topology).ok() || !CheckSizeCurrent(volume, topology).ok();
+  const auto may_be_skipped = [&](const pb::ReplicaLocation& replica) {
+    return IsInSync(volume.membership(), replica.replica_id()) && IsAuditPending(topology, replica);
+  };
+  return !CheckCleanFlagCurrent(volume, topology).ok() || !CheckSizeCurrent(volume, topology).ok() ||
+         (HasQuorumMode(volume.membership(), volume.generation()) &&
+          std::ranges::any_of(volume.layout().replicas(), may_be_skipped));
 }
 
 bool IsRestartResolved(const FleetSnapshot& fleet) {
   return fleet.topology.cluster.has_unconfirmed_restart() && CheckNamesCurrent(fleet.topology).ok() &&
          std::ranges::none_of(fleet.volumes, [&](const SharedVolume& volume) {
            return DependsOnRestart(*volume, fleet.topology);
+         });
+}
+
+bool AreRunningServersAudited(const Topology& topology) {
+  return topology.cluster.has_unconfirmed_restart() &&
+         std::ranges::all_of(topology.servers, [&](const auto& entry) {
+           const uint64_t term_id = topology.cluster.unconfirmed_restart().term_id();
+           return !topology.IsServerUp(entry.first) || entry.second->audited_term_id() == term_id ||
+                  entry.second->partial_audit().term_id() == term_id;
          });
 }
 

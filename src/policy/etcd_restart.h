@@ -3,9 +3,10 @@
 #include "policy/topology.h"
 
 // While etcd and every controller are stopped, etcd's data can be replaced by an old copy, and nodes that
-// restart too cannot show that. Three things trust etcd without asking every replica: the attach of a clean
-// volume, the size in a new attachment, and the choice of a name. They wait until the servers that could
-// refute them are audited, most nodes have shown that they ran throughout, or an operator confirms the data.
+// restart too cannot show that. Four things trust etcd without asking every replica: the attach of a clean
+// volume, a takeover in quorum mode, the size in a new attachment, and the choice of a name. They wait until
+// the servers that could refute them are audited, most nodes have shown that they ran throughout, or an
+// operator confirms the data.
 namespace sidewinder {
 
 // Call after `term_id` has begun. Each restart of etcd raises `raft_term`. A record without one is trusted.
@@ -27,9 +28,12 @@ absl::Status CheckCleanFlagCurrent(const pb::VolumeRecord& volume, const Topolog
 absl::Status CheckSizeCurrent(const pb::VolumeRecord& volume, const Topology& topology);
 // Returns Unavailable if servers that have not been audited could hold both replicas of an unknown volume.
 absl::Status CheckNamesCurrent(const Topology& topology);
-// True if `volume` fails CheckCleanFlagCurrent or CheckSizeCurrent.
+// True if `volume` fails CheckCleanFlagCurrent or CheckSizeCurrent, or an attach could skip a replica that
+// has not been audited.
 bool DependsOnRestart(const pb::VolumeRecord& volume, const Topology& topology);
 // True if there is an unconfirmed restart, and nothing depends on it.
 bool IsRestartResolved(const FleetSnapshot& fleet);
+// True if there is an unconfirmed restart, and only servers that are down could still refute etcd's data.
+bool AreRunningServersAudited(const Topology& topology);
 
 }  // namespace sidewinder

@@ -6,8 +6,12 @@
 
 namespace sidewinder {
 
+std::string GetAvoidedHost(const pb::VolumeRecord& volume) {
+  return volume.layout().is_quorum_requested() ? std::string() : GetGuestHost(volume);
+}
+
 std::string_view GetOwnerDomain(const pb::VolumeRecord& volume, const Topology& topology) {
-  const pb::HostRegistration* host = topology.FindHost(GetGuestHost(volume));
+  const pb::HostRegistration* host = topology.FindHost(GetAvoidedHost(volume));
   return host != nullptr ? host->failure_domain() : std::string_view();
 }
 

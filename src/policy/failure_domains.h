@@ -10,7 +10,9 @@
 // journal/failure-domains.md.
 namespace sidewinder {
 
-// The domain of the volume's owner for guests, suspended or not. Empty if it has none.
+// The volume's owner for guests, suspended or not. Empty in quorum mode, whose takeover skips a replica.
+std::string GetAvoidedHost(const pb::VolumeRecord& volume);
+// The domain of that host. Empty if it has none.
 std::string_view GetOwnerDomain(const pb::VolumeRecord& volume, const Topology& topology);
 
 // Finds the replicas that violate these rules, as after an attach or a change of `failure_domain`. It ignores

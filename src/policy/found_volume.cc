@@ -98,17 +98,11 @@ void FoundVolume::LimitClaimedSizes(uint64_t stored_size_bytes) {
 }
 
 const pb::AttachmentStatus* FoundVolume::FindServingAttachment(const std::string& host) const {
-  const pb::AttachmentStatus* attachment = FindActiveAttachment(host);
-  return attachment != nullptr && attachment->state() != pb::AttachmentStatus::OPENING ? attachment : nullptr;
-}
-
-const pb::AttachmentStatus* FoundVolume::FindActiveAttachment(const std::string& host) const {
   using Status = pb::AttachmentStatus;
   const auto entry = attachments.find(host);
   const Status::State state = entry == attachments.end() ? Status::STOPPED : entry->second.state();
-  const bool is_active = state == Status::OPENING || state == Status::HEALTHY || state == Status::DEGRADED ||
-                         state == Status::RESYNCING;
-  return is_active && entry->second.generation() == highest_generation ? &entry->second : nullptr;
+  const bool is_serving = state == Status::HEALTHY || state == Status::DEGRADED || state == Status::RESYNCING;
+  return is_serving && entry->second.generation() == highest_generation ? &entry->second : nullptr;
 }
 
 bool FoundVolume::MayBeMember(ReplicaId replica_id) const {

@@ -43,9 +43,6 @@ struct FoundVolume {
 
   // Returns null unless `host` serves the volume in the highest generation.
   const pb::AttachmentStatus* FindServingAttachment(const std::string& host) const;
-  // The same, but it may still be opening the volume, as while it waits for etcd to witness an ejection. It
-  // reports replicas as in sync only once it has decided on them.
-  const pb::AttachmentStatus* FindActiveAttachment(const std::string& host) const;
   // True if the highest record names the replica, or if no owner has stored a record.
   bool MayBeMember(ReplicaId replica_id) const;
 

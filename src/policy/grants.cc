@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/status_macros.h"
+#include "policy/fencing.h"
 #include "policy/guest_hosts.h"
 #include "policy/layout_changes.h"
 #include "protocol/messages.h"
@@ -104,6 +105,7 @@ absl::Status ReplaceMembership(pb::VolumeRecord& volume, const pb::MembershipRec
   const uint64_t stored_count = IsFromOwner(volume.membership()) ? volume.membership().ejection_count() : 0;
   const uint64_t ejection_count = std::max(stored_count, record.ejection_count());
   *volume.mutable_membership() = record;
+  volume.mutable_membership()->clear_verification_id();
   volume.clear_highest_found_record();
   volume.clear_owner_membership();
   volume.clear_rolled_back_replica_ids();
@@ -165,8 +167,10 @@ absl::StatusOr<pb::Grant> GrantVolume(pb::VolumeRecord& volume, const pb::Acquir
     return grant;
   } else {
     const bool is_exclusive = AreOtherHostsFenced(volume);
+    const bool has_quorum_mode = request.supports_quorum() && IsQuorumEffective(volume);
     StartSession(volume, request);
     volume.set_generation(AdvanceCounter(volume.generation(), unix_milliseconds));
+    volume.mutable_membership()->set_quorum_generation(has_quorum_mode ? volume.generation() : 0);
     if (is_exclusive) volume.set_exclusive_generation(volume.generation());
   }
   grant.set_generation(volume.generation());
@@ -242,6 +246,12 @@ absl::Status StoreMembership(pb::VolumeRecord& volume, const std::string& host,
         fmt::format("(incarnation={}, proposal_number={}) of volume {} is below the stored ({}, {})",
                     record.incarnation(), record.proposal_number(), volume.layout().name(),
                     volume.membership().incarnation(), volume.membership().proposal_number()));
+  }
+  // Its set may lack a replica that rejoined before the restore, which an attach would then not fence.
+  if (record.has_verification_id() && record.verification_id() != volume.layout().verification_id()) {
+    CountRareBranch("control.report_precedes_restore");
+    return absl::UnavailableError(fmt::format("verification_id={} of volume {} precedes a restore of etcd",
+                                              record.verification_id(), volume.layout().name()));
   }
   SW_RETURN_IF_ERROR(RevokeIncompleteVerification(volume, record));
   return ReplaceMembership(volume, record);

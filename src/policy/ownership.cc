@@ -52,6 +52,7 @@ pb::AttachmentStatus SummarizeStatus(const pb::AttachmentStatus& status) {
   for (auto& replica : *summary.mutable_replicas()) {
     replica.set_is_unreachable(replica.is_resync_stuck() && !replica.is_connected());
     replica.clear_is_connected();
+    replica.clear_is_required();
     replica.clear_missing_snapshot_count();
   }
   return summary;

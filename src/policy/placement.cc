@@ -6,7 +6,7 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
-#include "policy/owner_suspension.h"
+#include "policy/failure_domains.h"
 #include "policy/replica_count.h"
 #include "policy/server_record.h"
 #include "policy/snapshot_catalog.h"
@@ -47,8 +47,9 @@ uint64_t GenerateId(std::mt19937_64& random) { return std::max<uint64_t>(random(
 PlacementRequest MakeReplacementRequest(const pb::VolumeRecord& volume, ReplicaId old_replica_id) {
   PlacementRequest request{.size_bytes = volume.layout().size_bytes(),
                            .source = GetCopySource(volume, old_replica_id),
-                           .guest_host = GetGuestHost(volume),
-                           .uses_snapshots = UsesSnapshots(volume)};
+                           .guest_host = GetAvoidedHost(volume),
+                           .uses_snapshots = UsesSnapshots(volume),
+                           .uses_quorum = volume.layout().is_quorum_requested()};
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
     if (replica.retiring() && IsInSync(volume.membership(), replica.replica_id()))
       request.excluded_disk_ids.push_back(replica.disk_id());
@@ -87,7 +88,8 @@ absl::StatusOr<pb::ReplicaLocation> Placer::PlaceReplica(const PlacementRequest&
   }
   constexpr std::array kDomainPhrases = {"", " in a second failure domain", " in a third failure domain"};
   return absl::ResourceExhaustedError(fmt::format(
-      "no available server{} has {}; start or add servers, delete volumes, or raise overcommit_ratio",
+      "no available server{}{} has {}; start or add servers, delete volumes, or raise overcommit_ratio",
+      request.uses_quorum ? " of release 3.0.0 or later" : "",
       kDomainPhrases[std::min(request.peer_servers.size(), kDomainPhrases.size() - 1)],
       DescribeDiskRequirement(request)));
 }
@@ -124,6 +126,8 @@ const char* Placer::FindServerConflict(const pb::ServerRecord& server,
   if (std::ranges::count(request.excluded_servers, name) > 0) return "is excluded from this placement";
   if (request.uses_snapshots && !server.registration().supports_snapshots())
     return "runs a release without snapshots";
+  if (request.uses_quorum && !server.registration().supports_quorum())
+    return "runs a release without quorum mode";
   return FindPeerConflict(name, request);
 }
 

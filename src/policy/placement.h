@@ -25,6 +25,7 @@ struct PlacementRequest {
   double max_allocated_fraction = kMaxPlacementAllocatedFraction;
   bool ignores_overcommit_limit = false;
   bool uses_snapshots = false;
+  bool uses_quorum = false;
 };
 
 // A replica that has been placed and is not yet in a layout.

@@ -42,7 +42,8 @@ absl::Status ValidateReplicaCount(uint32_t replica_count) {
 }
 
 bool CanServeLayout(const pb::HostRegistration& host, const pb::VolumeLayout& layout) {
-  return host.supports_replica_count() || GetReplicaCount(layout) == kDefaultReplicaCount;
+  return (host.supports_replica_count() || GetReplicaCount(layout) == kDefaultReplicaCount) &&
+         (host.supports_quorum() || !layout.is_quorum_requested());
 }
 
 absl::Status CheckHostServesLayout(const std::string& host, const pb::VolumeLayout& layout,
@@ -50,9 +51,11 @@ absl::Status CheckHostServesLayout(const std::string& host, const pb::VolumeLayo
   const pb::HostRegistration* registration = topology.FindHost(host);
   if (registration == nullptr || CanServeLayout(*registration, layout)) return absl::OkStatus();
   return absl::FailedPreconditionError(
-      fmt::format("host {} runs a release before 3.0.0, and cannot serve volume {} with replica_count={}; "
+      fmt::format("host {} runs a release before 3.0.0, and cannot serve volume {} with {}; "
                   "upgrade that host first",
-                  host, layout.name(), GetReplicaCount(layout)));
+                  host, layout.name(),
+                  layout.is_quorum_requested() ? "fencing=quorum"
+                                               : fmt::format("replica_count={}", GetReplicaCount(layout))));
 }
 
 absl::Status RaiseReplicaCount(pb::VolumeRecord& volume, int replica_count,

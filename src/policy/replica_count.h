@@ -8,7 +8,8 @@ namespace sidewinder {
 
 absl::Status ValidateReplicaCount(uint32_t replica_count);
 
-// A host of release 2.0.1 would drop a retiring replica as soon as two others are in sync.
+// A host of release 2.0.1 would drop a retiring replica as soon as two others are in sync, and has no quorum
+// mode.
 bool CanServeLayout(const pb::HostRegistration& host, const pb::VolumeLayout& layout);
 // FailedPrecondition if the host is registered and cannot.
 absl::Status CheckHostServesLayout(const std::string& host, const pb::VolumeLayout& layout,

@@ -33,7 +33,8 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
   label.set_revert_snapshot_id(layout.revert_snapshot_id());
   label.set_iops_limit(layout.iops_limit());
   label.set_bytes_per_second_limit(layout.bytes_per_second_limit());
-  label.set_retiring_mask(layout.replica_count() << kReplicaCountShift);
+  label.set_retiring_mask((layout.replica_count() << kReplicaCountShift) |
+                          (layout.is_quorum_requested() ? kQuorumRequestedBit : 0));
   label.set_damage_mask((volume.unreadable().total_bytes() > 0 ? kUnreadableBit : 0) |
                         (volume.last_scrub().mismatch_bytes() > 0 ? kMismatchBit : 0));
   for (const pb::ReplicaLocation& replica : layout.replicas()) {
@@ -58,7 +59,7 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
 
 int GetLabelReplicaCount(const pb::ReplicaLabel& label) {
   pb::VolumeLayout layout;
-  layout.set_replica_count(label.retiring_mask() >> kReplicaCountShift);
+  layout.set_replica_count((label.retiring_mask() & ~kQuorumRequestedBit) >> kReplicaCountShift);
   return GetReplicaCount(layout);
 }
 

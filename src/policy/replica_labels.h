@@ -10,6 +10,7 @@ namespace sidewinder {
 inline constexpr uint32_t kRemovedLostReplicaBit = 1U << kMaxReplicaCount;
 // The position of VolumeLayout.replica_count in ReplicaLabel.retiring_mask.
 inline constexpr int kReplicaCountShift = kMaxReplicaCount;
+inline constexpr uint32_t kQuorumRequestedBit = 1U << (kReplicaCountShift + 2);
 // The bits of ReplicaLabel.damage_mask.
 inline constexpr uint32_t kUnreadableBit = 1;
 inline constexpr uint32_t kMismatchBit = 2;

@@ -72,6 +72,7 @@ void SkipLostRevisions(pb::VolumeRecord& volume, uint64_t restore_id, uint64_t u
   constexpr uint64_t kMinGap = 1 << 20;
   RaiseLayoutRevision(volume, unix_milliseconds);
   volume.mutable_layout()->set_revision(volume.layout().revision() + kMinGap + restore_id % kMinGap);
+  volume.mutable_layout()->set_verification_id(volume.layout().revision());
 }
 
 // Each replica is announced in the label of an earlier one before it enters the layout. So if all of these
@@ -144,9 +145,9 @@ bool KeepsCleanFlag(const pb::VolumeRecord& volume, const FoundVolume& found,
          std::ranges::all_of(member_ids, is_intact) && std::ranges::count_if(member_ids, works) == 1;
 }
 
-// Only an active owner can rule out that an unlisted disk holds the survivor of a later ejection. But its
+// Only a serving owner can rule out that an unlisted disk holds the survivor of a later ejection. But its
 // successor need not fence its replicas if it had no guest, or after a declaration of loss. That successor
-// has then fenced another replica of the owner's layout.
+// has then fenced another replica of the owner's layout. In quorum mode, it may have skipped any one.
 bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume& found,
                             const pb::VolumeRecord& volume, const pb::VolumeRecord& rebuilt,
                             const Topology& topology) {
@@ -156,18 +157,25 @@ bool DoesOwnerProveReplicas(const pb::AttachmentStatus* owner, const FoundVolume
            ContainsId(owner->assignment().layout().lost_replica_ids(), replica.replica_id());
   });
   // Each in-sync replica shows a resize that it has not heard of, and each confirmed one a takeover.
-  const auto is_listed_member = [&](const pb::AttachmentStatus::Replica& replica) {
+  const auto is_listed = [&](const pb::AttachmentStatus::Replica& replica) {
     const auto entry = found.replicas.find(replica.replica_id());
-    return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC && entry != found.replicas.end() &&
-           !entry->second.is_unconfirmed &&
+    return entry != found.replicas.end() && !entry->second.is_unconfirmed &&
            (is_layout_listed || !MayServerHaveBeenSkipped(topology, entry->second.location.server(), volume,
                                                           owner->generation()));
   };
+  const auto member_count = std::ranges::count_if(owner->replicas(), [&](const auto& replica) {
+    return replica.state() == pb::AttachmentStatus::Replica::IN_SYNC && is_listed(replica);
+  });
+  // As IsOwnershipConfirmed. In the default mode, no replica is reported as required.
+  const bool is_confirmed =
+      member_count >= 2 ||
+      (member_count == 1 && std::ranges::all_of(owner->replicas(), [&](const auto& replica) {
+         return !replica.is_required() || is_listed(replica);
+       }));
   const auto is_in_layout = [&](ReplicaId replica_id) { return FindReplica(rebuilt, replica_id) != nullptr; };
   const auto is_later = [&](const auto& entry) { return entry.second > owner->assignment().sequence(); };
   return owner->assignment().mode() != pb::ATTACHMENT_MODE_REPAIR &&
-         std::ranges::none_of(found.removal_sequences, is_later) &&
-         std::ranges::any_of(owner->replicas(), is_listed_member) &&
+         std::ranges::none_of(found.removal_sequences, is_later) && is_confirmed &&
          std::ranges::all_of(found.highest_record.in_sync_replica_ids(), is_in_layout);
 }
 
@@ -286,7 +294,7 @@ absl::Status FleetInventory::VerifyVolume(pb::VolumeRecord& volume, const Topolo
   const bool is_owner_known = AdoptHosts(rebuilt, found, topology, listed_hosts_);
   recovery.set_is_attached(!found.attachments.empty() || recovery.is_owner_abandoned() || !is_owner_known ||
                            (!rebuilt.owner_host().empty() && !rebuilt.is_repair()));
-  const bool is_proven_by_owner = DoesOwnerProveReplicas(found.FindActiveAttachment(rebuilt.owner_host()),
+  const bool is_proven_by_owner = DoesOwnerProveReplicas(found.FindServingAttachment(rebuilt.owner_host()),
                                                          found, volume, rebuilt, topology);
   if (!is_proven_by_owner) CheckReplicasListed(volume, found, topology, rebuilt, recovery);
   if (recovery.wait_reason().empty() && rebuilt.layout().replicas().empty())

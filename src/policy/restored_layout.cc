@@ -231,6 +231,7 @@ void AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found, bool is_lis
   layout.set_revision(std::max(layout.revision(), label.layout_revision()));
   if (has_later_flags) {
     SetReplicaCount(layout, GetLabelReplicaCount(label));
+    layout.set_is_quorum_requested((label.retiring_mask() & kQuorumRequestedBit) != 0);
     layout.set_iops_limit(label.iops_limit());
     layout.set_bytes_per_second_limit(label.bytes_per_second_limit());
     AdoptLostReplicas(volume, found);

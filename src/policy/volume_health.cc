@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/ascii.h"
+#include "policy/fencing.h"
 #include "policy/grants.h"
 #include "policy/owner_suspension.h"
 #include "policy/snapshot_catalog.h"
@@ -230,12 +231,21 @@ VolumeHealth AssessQueriedVolume(const pb::VolumeRecord& volume, const Topology&
 
 const ReplicaAssessment* FindAttachBlocker(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   if (IsUnwrittenSinceDetach(volume)) return nullptr;
+  const ReplicaAssessment* blocker = nullptr;
+  int fenced_count = 0;
   for (const ReplicaAssessment& replica : health.replicas) {
-    if (IsInSync(volume.membership(), replica.location->replica_id()) && !replica.IsReachable() &&
-        !replica.is_read_only && replica.condition != ReplicaCondition::kLost)
-      return &replica;
+    if (!IsInSync(volume.membership(), replica.location->replica_id()) ||
+        replica.condition == ReplicaCondition::kLost)
+      continue;
+    if (replica.IsReachable() || replica.is_read_only) {
+      ++fenced_count;
+    } else if (blocker == nullptr) {
+      blocker = &replica;
+    }
   }
-  return nullptr;
+  const bool may_skip = IsQuorumEffective(volume) && fenced_count > 0 &&
+                        fenced_count + 1 == volume.membership().in_sync_replica_ids_size();
+  return may_skip ? nullptr : blocker;
 }
 
 SharedVolume AddOwnerProgress(SharedVolume volume, const Attachment& live_status) {
@@ -266,6 +276,8 @@ Volume DescribeVolume(const pb::VolumeRecord& volume, const Topology& topology,
   description.set_volume_id(volume.layout().volume_id());
   description.set_size_bytes(volume.layout().size_bytes());
   description.set_replica_count(GetReplicaCount(volume.layout()));
+  description.set_fencing(FormatFencingMode(volume.layout().is_quorum_requested()));
+  description.set_effective_fencing(FormatFencingMode(IsQuorumEffective(volume)));
   description.set_iops_limit(volume.layout().iops_limit());
   description.set_bytes_per_second_limit(volume.layout().bytes_per_second_limit());
   description.set_generation(volume.generation());

@@ -54,8 +54,8 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
 VolumeHealth AssessQueriedVolume(const pb::VolumeRecord& volume, const Topology& topology,
                                  const pb::AttachmentStatus* live_status);
 
-// An unclean attach has to fence every replica of the stored set that is not lost. Returns one that cannot be
-// fenced now, or null.
+// An unclean attach has to fence every replica of the stored set that is not lost, or in quorum mode all but
+// one. Returns one that cannot be fenced now, or null.
 const ReplicaAssessment* FindAttachBlocker(const pb::VolumeRecord& volume, const VolumeHealth& health);
 
 // Returns `volume` with the replicas that its owner has added or rejoined since it was read. `live_status`

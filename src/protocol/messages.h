@@ -85,6 +85,11 @@ pb::StoredGrant MakeStoredGrant(const pb::AccessGrant& grant);
 // False for the record of a new volume or replica, and for one that was rebuilt after a restore of etcd.
 inline bool IsFromOwner(const pb::MembershipRecord& record) { return record.generation() != 0; }
 
+// `generation` is the volume's. A grant of an earlier release ends the mode, since it changes only that.
+inline bool HasQuorumMode(const pb::MembershipRecord& record, uint64_t generation) {
+  return generation != 0 && record.quorum_generation() == generation;
+}
+
 // Every rejoin reaches etcd first, and nothing else raises the sum of a record's members and ejections.
 inline bool FollowsUnknownRejoin(const pb::MembershipRecord& record,
                                  const pb::MembershipRecord& etcd_record) {

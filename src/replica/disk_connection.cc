@@ -232,6 +232,7 @@ void DiskConnection::HandleGetProgress(const Frame& request) {
   if (message.has_proof()) guard_.PresentGrant(message.proof());
   if (!AdmitRequest(request.header, guard_.CheckDiskAccess())) return;
   if (message.has_proof()) return SendReply(request.header, FrameStatus::kOk);
+  if (message.has_confirmed_stream()) return ConfirmStream(request.header, message.confirmed_stream());
   pb::ProgressReply reply = disk_.prober.PollProgress(message);
   reply.set_is_failing_writes(disk_.store->IsFailingWrites());
   if (message.has_opening_stream()) {
@@ -251,6 +252,15 @@ void DiskConnection::HandleGetProgress(const Frame& request) {
       disk_.scheduler.ReportStream(stream->second, *reply.mutable_overload());
   }
   SendReply(request.header, FrameStatus::kOk, {}, SerializeMessage(reply));
+}
+
+void DiskConnection::ConfirmStream(const FrameHeader& request, const pb::StreamId& stream) {
+  if (!AdmitRequest(request, guard_.CheckReplicaAccess(stream.replica_id(), 0))) return;
+  const LocalReplica* replica = FindReplica(request, stream.replica_id());
+  if (replica == nullptr) return;
+  pb::ProgressReply reply;
+  reply.set_is_stream_current(replica->IsCurrentStream(stream));
+  SendReply(request, FrameStatus::kOk, {}, SerializeMessage(reply));
 }
 
 void DiskConnection::HandleWatchReadLatency(const Frame& request) {

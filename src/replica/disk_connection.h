@@ -41,6 +41,7 @@ class DiskConnection final : public HostConnection {
   void HandleSetSnapshot(const Frame& request);
   void HandleGetChanges(const Frame& request);
   void HandleGetProgress(const Frame& request);
+  void ConfirmStream(const FrameHeader& request, const pb::StreamId& stream);
   void HandleWatchReadLatency(const Frame& request);
   void AnswerWatchIfChanged();
 

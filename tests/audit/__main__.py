@@ -33,7 +33,7 @@ def run_local_command(options):
     record_local_run(options.executable, options.record_directory, options.scenarios, options.passes,
                      options.volumes, options.iops, options.seed, options.volume_size,
                      options.server_bandwidth, options.upgrade_from, options.set, options.replicas,
-                     options.racks, options.snapshots)
+                     options.racks, options.snapshots, options.fencing)
     run_check_command(options)
 
 
@@ -89,6 +89,8 @@ def parse_options():
     local.add_argument("--volumes", type=int, default=6)
     local.add_argument("--replicas", type=int, nargs="+", choices=(2, 3), default=[2],
                        help="the replica counts of the volumes, repeated cyclically")
+    local.add_argument("--fencing", nargs="+", choices=("all", "quorum"), default=["all"],
+                       help="the fencing modes of the volumes, combined with each replica count in turn")
     local.add_argument("--racks", type=int, default=0, help="failure domains, of two servers each")
     local.add_argument("--snapshots", action="store_true",
                        help="also create, clone, revert and delete snapshots, and check their contents")

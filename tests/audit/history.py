@@ -80,6 +80,7 @@ class VolumeHistory:
         """Returns the servers with a healthy in-sync replica from which `host` has to serve at `time`.
 
         An attach without a clean detach or a state file needs the control plane and every in-sync replica.
+        In quorum mode, a single replica needs the control plane too.
         """
         samples = self.list_enclosing_samples(time, time)
         impaired = self.list_impaired_nodes(host, time, time)
@@ -90,10 +91,13 @@ class VolumeHistory:
         rolled_back_servers = {replica.server for sample in samples for replica in sample.replicas
                                if replica.rolled_back and sample.state == "stalled"}
         recently_impaired = self.list_impaired_nodes(host, time - CONTROL_STARTUP_SECONDS, time)
-        if is_attaching and ((servers | rolled_back_servers) & impaired
-                             or any(map(is_control_node, recently_impaired))):
+        lacks_control_plane = any(map(is_control_node, recently_impaired))
+        if is_attaching and ((servers | rolled_back_servers) & impaired or lacks_control_plane):
             return set()
-        return servers.intersection(*(get_in_sync_replicas(sample).values() for sample in samples)) - impaired
+        healthy = servers.intersection(*(get_in_sync_replicas(sample).values() for sample in samples))
+        healthy -= impaired
+        may_be_quorum = any("quorum" in (sample.fencing, sample.effective_fencing) for sample in samples)
+        return set() if may_be_quorum and lacks_control_plane and len(healthy) < 2 else healthy
 
     def get_stall_seconds(self, host, start, end):
         """Returns for how long the client on `host` was not scheduled between `start` and `end`."""

@@ -11,7 +11,8 @@ from .record import RecordWriter
 
 SAMPLE_INTERVAL = 0.2
 RECORDED_FIELDS = {
-    "volume": ("name", "host", "state", "wait_reason", "generation", "ejection_count", "replicas"),
+    "volume": ("name", "host", "state", "wait_reason", "generation", "ejection_count", "replicas", "fencing",
+               "effective_fencing"),
     "server": ("name", "state", "bandwidth_bytes_per_second", "guest_bytes_total", "resync_bytes_total"),
 }
 

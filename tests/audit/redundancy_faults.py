@@ -1,4 +1,4 @@
-"""Scenarios for changes of the replica count, and for outages of a whole failure domain."""
+"""Scenarios for changes of the replica count or fencing mode, and for outages of a failure domain."""
 
 import contextlib
 
@@ -59,6 +59,30 @@ class RedundancyFaultDriver(RecoveryFaultDriver):
                 self._random.choice([self.run_freeze_scenario, self._take_over_volumes])()
             self._restart_nodes(self._random.choice(self._servers + self._hosts))
         self._cli.wait_until_healthy()
+
+    def run_quorum_takeover_scenario(self):
+        """The old host keeps one server. The takeover of a quorum volume must serve within 10 s."""
+        self._cli.wait_until_healthy()
+        volume = self._get_volume(self._random.choice(self._volumes))
+        isolated = [volume["host"], self._random.choice(volume["replicas"])["server"]]
+        others = [node for node in self._servers + self._hosts + self._control_nodes if node not in isolated]
+        successor = next(host for host in self._hosts if host not in isolated)
+        self._cli.retry_command("volume", "fencing", volume["name"], "quorum")
+        with self._partition_nodes(isolated, others):
+            self._sleep_randomly(0, 2)
+            with self._record_fault("attach", volume["name"]):
+                self._cli.run_command("volume", "attach", volume["name"], "--host", successor, "--takeover",
+                                      timeout=10)
+            self._sleep_randomly()
+        self._cli.retry_command("volume", "fencing", volume["name"], volume["fencing"])
+
+    def run_fencing_change_during_takeover_scenario(self):
+        volumes = self._cli.list_volumes()
+        for volume in volumes:
+            self._try_command("volume", "fencing", volume["name"], self._random.choice(["all", "quorum"]))
+        self._random.choice([self.run_isolated_takeover_scenario, self.run_split_takeover_scenario])()
+        for volume in volumes:
+            self._cli.retry_command("volume", "fencing", volume["name"], volume["fencing"])
 
     def _list_domain_nodes(self):
         """Returns the servers and the hosts of the first host's domain, or else of the first server's."""

@@ -72,16 +72,17 @@ def list_topology_options(rack_count, replica_count):
 def record_local_run(executable, record_directory, scenarios, pass_count, volume_count, iops, seed,
                      volume_size=DEFAULT_VOLUME_SIZE, server_bandwidth=DEFAULT_SERVER_BANDWIDTH,
                      old_executable=None, settings=(), replica_counts=(2,), rack_count=0,
-                     has_snapshots=False):
+                     has_snapshots=False, fencing_modes=("all",)):
     record_directory.mkdir(parents=True)
     cluster_options = [*list_topology_options(rack_count, max(replica_counts)),
                        "--server-bandwidth", server_bandwidth, *(f"--set={setting}" for setting in settings)]
     command_line_class = SnapshotCommandLine if has_snapshots else CommandLine
     with start_local_cluster(executable, old_executable or executable, record_directory, cluster_options,
                              command_line_class) as (command_line, directory):
-        for index, replica_count in zip(range(volume_count), itertools.cycle(replica_counts)):
+        variants = itertools.cycle(itertools.product(fencing_modes, replica_counts))
+        for index, (fencing, replica_count) in zip(range(volume_count), variants):
             command_line.run_command("volume", "create", f"vol{index}", "--size", volume_size,
-                                     "--replicas", replica_count)
+                                     "--replicas", replica_count, "--fencing", fencing)
             command_line.run_command("volume", "attach", f"vol{index}", "--host", f"host{index % 2}")
         volumes = command_line.query_json("volume", "list")
         socket_directories = {host: directory / host / "run/sockets" for host in ("host0", "host1")}

@@ -33,6 +33,7 @@ class ExampleRecord:
         self.add_fault("power-loss", "host0", 0, 0.1)
         self.volumes = [
             dict(name="vol0", host="host0", state="healthy", generation=1, start=time, end=time + 0.01,
+                 fencing="all", effective_fencing="all",
                  ejection_count=int(time >= 11),
                  replicas=[dict(replica_id=index, server=f"server{index}", state="in_sync", retiring=False,
                                 rolled_back=False) for index in range(2)]) for time in range(40)]

@@ -148,15 +148,15 @@ def test_old_state_file_does_not_displace_new_owner(start_cluster, tmp_path):
     write_sector(uri, b"n")
 
 
-@pytest.mark.parametrize("witness", ["state_file", "etcd"])
-def test_ejection_waits_for_control_plane_only_with_etcd_witness(start_cluster, witness):
-    cluster = start_cluster(servers=2, set=[f"host.mirror.ejection_witness={witness}"])
+@pytest.mark.parametrize("fencing", ["all", "quorum"])
+def test_ejection_waits_for_control_plane_only_in_quorum_mode(start_cluster, fencing):
+    cluster = start_cluster(servers=2, set=[f"controller.default_fencing={fencing}"])
     with connect_nbd(cluster.create_attached_volumes(1)["vol0"]) as client:
         cluster.run("cluster", "pause", "controller0")
         cluster.run("cluster", "kill", "server0")
         cookie = client.aio_pwrite(b"n" * 512, 0)
         client.poll(MAX_GUEST_WAIT_MS)
-        assert client.aio_in_flight() == (witness == "etcd")
+        assert client.aio_in_flight() == (fencing == "quorum")
 
         cluster.run("cluster", "resume", "controller0")
         while not client.aio_command_completed(cookie):
@@ -164,8 +164,8 @@ def test_ejection_waits_for_control_plane_only_with_etcd_witness(start_cluster, 
         assert client.pread(512, 0) == b"n" * 512
 
 
-def test_etcd_witness_attaches_after_loss_of_host_and_server(start_cluster):
-    cluster = start_cluster(servers=2, hosts=2, set=["host.mirror.ejection_witness=etcd"])
+def test_quorum_volume_attaches_after_loss_of_host_and_server(start_cluster):
+    cluster = start_cluster(servers=2, hosts=2, set=["controller.default_fencing=quorum"])
     uri = cluster.create_attached_volumes(1)["vol0"]
     cluster.run("cluster", "kill", "server0")
     write_sector(uri, b"n")

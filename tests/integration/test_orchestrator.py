@@ -14,7 +14,7 @@ SERIAL = "8f14e45f-ceea-467f-a"
 ORCHESTRATOR_METHODS = {
     "CreateVolume", "AttachVolume", "HandOverVolume", "DetachVolume", "DeleteVolume", "ResizeVolume",
     "SetVolumeLimits", "CancelRequest", "GetVolume", "ListVolumes", "ListServers", "ListHosts", "GetStatus",
-    "ListEvents", "SetReplicaCount"}
+    "ListEvents", "SetReplicaCount", "SetVolumeFencing"}
 
 
 def test_orchestrator_can_only_manage_volumes_and_read_state(cluster):

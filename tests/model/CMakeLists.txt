@@ -1,4 +1,4 @@
-foreach(model client_fencing early_request membership owner_suspension write_merge write_sequence)
+foreach(model client_fencing early_request membership owner_suspension quorum write_merge write_sequence)
   add_executable(${model}_model_test ${model}_model_test.cc)
   target_link_libraries(${model}_model_test PRIVATE sidewinder_mirror absl::flat_hash_set GTest::gtest_main)
   add_test(NAME ${model}_model_test COMMAND ${model}_model_test)

@@ -278,7 +278,7 @@ def test_image_replaces_old_data_and_is_uploaded_again(cluster, driver, volume):
 
 def test_volume_type_is_validated_and_can_change(cluster, driver, volume):
     for extra_specs in ({"iops_limit": "-1"}, {"iops_limit": "1k"}, {"iops_limit": "9" * 19}, {"iops": "1"},
-                        {"replica_count": "1"}):
+                        {"replica_count": "1"}, {"fencing": "any"}):
         with pytest.raises(exception.InvalidVolumeType):
             driver.create_volume(make_volume(**extra_specs))
     encrypted_volume = make_volume()
@@ -300,6 +300,14 @@ def test_volume_type_selects_replica_count(cluster, driver):
     assert driver.get_volume_stats(refresh=True)["provisioned_capacity_gb"] == 1.5
     assert driver.retype(CONTEXT, volume, make_volume().volume_type, {}, {})
     wait_until(lambda: len(cluster.get_replica_states(volume.name)) == 2)
+
+
+def test_volume_type_selects_fencing_mode(cluster, driver):
+    volume = make_volume(fencing="quorum")
+    driver.create_volume(volume)
+    for extra_specs, expected_mode in (({}, "quorum"), ({"fencing": "all"}, "all")):
+        assert driver.retype(CONTEXT, volume, make_volume(**extra_specs).volume_type, {}, {})
+        assert cluster.get_volume(volume.name)["effective_fencing"] == expected_mode
 
 
 def test_capacity_counts_two_replicas_and_only_usable_disks(cluster, driver, volume):

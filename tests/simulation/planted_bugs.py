@@ -33,12 +33,14 @@ PLANTED_BUGS = {
     ),
     "rejoin_without_etcd": Substitution(
         "mirror/membership/membership.cc",
-        "if (kind == ProposalKind::kRejoin) unreported_record_ = record;",
+        "if (kind == ProposalKind::kRejoin) unreported_record_ = AddMode(record);",
         "if (kind == ProposalKind::kRejoin) RepeatReport();",
     ),
-    "etcd_witness_ignored": Substitution(
-        "mirror/membership/membership.cc",
-        "context_.config.ejection_witness == EjectionWitness::kEtcd", "false"
+    "single_member_skips_etcd": Substitution(
+        "mirror/membership/membership.cc", "committed_record_->in_sync_replica_ids_size() == 1", "false"
+    ),
+    "read_is_not_confirmed": Substitution(
+        "mirror/io/read_confirmer.h", "!result.ok() || IsConfirmed(read_number)", "true"
     ),
     "takeover_fences_one_replica": Substitution(
         "mirror/membership/attach_decision.cc",

@@ -48,7 +48,7 @@ def create_volume(client: AdminClient, name: str, size_bytes: int, serial: str,
                   settings: VolumeSettings) -> None:
     try:
         volume = client.call("CreateVolume", name=name, size_bytes=size_bytes, disk_serial=serial,
-                             replica_count=settings.replica_count)
+                             replica_count=settings.replica_count, fencing=settings.fencing)
     except ApiError as error:
         if error.code != "ALREADY_EXISTS":
             raise
@@ -61,6 +61,8 @@ def create_volume(client: AdminClient, name: str, size_bytes: int, serial: str,
 def apply_settings(client: AdminClient, volume: Message, settings: VolumeSettings) -> None:
     if volume.replica_count != settings.replica_count:  # First, because the cluster may lack the room.
         client.call("SetReplicaCount", name=volume.name, replica_count=settings.replica_count)
+    if settings.fencing not in ("", volume.fencing):
+        client.call("SetVolumeFencing", name=volume.name, fencing=settings.fencing)
     limits = {"iops_limit": settings.iops_limit, "bytes_per_second_limit": settings.bytes_per_second_limit}
     if any(getattr(volume, key) != limit for key, limit in limits.items()):
         client.call("SetVolumeLimits", name=volume.name, **limits)

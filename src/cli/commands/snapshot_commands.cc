@@ -166,6 +166,7 @@ absl::Status RunVolumeClone(const Arguments& arguments, AdminClient& client) {
   if (arguments.IsGiven("--size")) request.set_size_bytes(arguments.GetBytes("--size"));
   if (arguments.IsGiven("--replicas")) request.set_replica_count(arguments.GetInteger("--replicas"));
   request.set_disk_serial(arguments.GetText("--serial"));
+  request.set_fencing(arguments.GetText("--fencing"));
   SW_ASSIGN_OR_RETURN(const pb::admin::Volume volume, client.Call(&SnapshotStub::CloneVolume, request));
   return PrintVolume(arguments, volume,
                      fmt::format("Created volume {} of {} on {}.", volume.name(),

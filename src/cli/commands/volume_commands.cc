@@ -37,6 +37,13 @@ absl::StatusOr<Volume> FetchVolume(const Arguments& arguments, AdminClient& clie
   return client.Call(&AdminStub::GetVolume, MakeRequest<admin::VolumeRequest>(arguments));
 }
 
+// A controller of an earlier release would ignore the field, and create a volume in the default mode.
+absl::Status CheckQuorumSupport(AdminClient& client) {
+  const absl::Status status =
+      client.Call(&AdminStub::SetVolumeFencing, admin::SetVolumeFencingRequest()).status();
+  return absl::IsInvalidArgument(status) ? absl::OkStatus() : status;
+}
+
 absl::Status CreateVolume(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::CreateVolumeRequest>(arguments);
   request.set_size_bytes(arguments.GetBytes("--size"));
@@ -46,6 +53,8 @@ absl::Status CreateVolume(const Arguments& arguments, AdminClient& client) {
     SW_RETURN_IF_ERROR(ValidateDiskSerial(request.disk_serial()));
   }
   if (arguments.IsGiven("--replicas")) request.set_replica_count(arguments.GetInteger("--replicas"));
+  request.set_fencing(arguments.GetText("--fencing"));
+  if (request.fencing() == "quorum") SW_RETURN_IF_ERROR(CheckQuorumSupport(client));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::CreateVolume, request));
   if (std::cmp_less(volume.replicas_size(), request.replica_count())) {
     return absl::FailedPreconditionError(
@@ -177,6 +186,19 @@ absl::Status SetReplicaCount(const Arguments& arguments, AdminClient& client) {
                   volume.name(), volume.replica_count(), FormatReplicas(volume)));
 }
 
+absl::Status SetVolumeFencing(const Arguments& arguments, AdminClient& client) {
+  auto request = MakeRequest<admin::SetVolumeFencingRequest>(arguments);
+  request.set_fencing(arguments.GetText("MODE"));
+  SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::SetVolumeFencing, request));
+  return PrintVolume(
+      arguments, volume,
+      volume.effective_fencing() == volume.fencing()
+          ? fmt::format("Volume {} uses fencing {}.", volume.name(), volume.fencing())
+          : fmt::format("Volume {0} switches to fencing {1} once a host serves it and its in-sync "
+                        "replicas answer. Follow it with `sidewinder volume show {0}`.",
+                        volume.name(), volume.fencing()));
+}
+
 absl::Status ScrubVolume(const Arguments& arguments, AdminClient& client) {
   auto request = MakeRequest<admin::ScrubVolumeRequest>(arguments);
   request.set_kept_server(arguments.GetText("--keep"));
@@ -284,6 +306,9 @@ Command DefineCreateCommand(const Parameter& size) {
            .SetRange(2, 3),
        MakeOption("--servers", kText,
                   "One server per replica, comma-separated; default: automatic placement"),
+       MakeOption("--fencing", kText,
+                  "Which replicas a takeover must reach; default: the controller's default_fencing")
+           .SetChoices({"all", "quorum"}),
        MakeOption("--serial", kText, "Serial number that a guest sees; default: from the name")});
 }
 
@@ -293,6 +318,13 @@ Command DefineReplicasCommand() {
   return DefineSubcommand(
       "replicas", "Change the number of replicas, attached or not", SetReplicaCount,
       {count, MakeFlag("--wait", "Return when the change has ended"), MakeTimeoutOption()});
+}
+
+Command DefineFencingCommand() {
+  return DefineSubcommand("fencing", "Choose whether a takeover may skip one unreachable server",
+                          SetVolumeFencing,
+                          {MakePositional("MODE", "quorum lets it, and makes some I/O depend on etcd")
+                               .SetChoices({"all", "quorum"})});
 }
 
 Command DefineListCommand() {
@@ -348,6 +380,7 @@ Command DefineVolumeCommand() {
                MakeOption("--to", kText, "Server of the new replica; default: automatic placement"),
                MakeFlag("--wait", "Return when the move has ended"), MakeTimeoutOption()}),
           DefineReplicasCommand(),
+          DefineFencingCommand(),
           DefineSubcommand("wait", "Wait until a volume is healthy and no replica is moving",
                            WaitForHealthyVolume, {MakeTimeoutOption()}),
           DefineSubcommand("scrub", "Verify the replicas and repair damage", ScrubVolume,

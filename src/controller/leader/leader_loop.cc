@@ -81,7 +81,8 @@ Duration LeaderLoop::RunOnce() {
   if (is_starting) return kMinPassInterval;
   SubmitJob(jobs_, "store etcd's Raft term",
             [this] { return context_.restore_detector.RefreshRaftTerm(context_.cache); });
-  if (IsRestartResolved(fleet)) {
+  if (IsRestartResolved(fleet) || (context_.policy.trusts_etcd_after_restart && is_presence_known &&
+                                   AreRunningServersAudited(fleet.topology))) {
     SubmitJob(jobs_, "confirm etcd's restart",
               std::bind_front(EndUnconfirmedRestart, context_,
                               fleet.topology.cluster.unconfirmed_restart().term_id()));

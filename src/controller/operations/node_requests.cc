@@ -95,13 +95,23 @@ absl::StatusOr<pb::MembershipRecord> NodeRequestHandler::FetchRecord(const pb::F
     SW_ASSIGN_OR_RETURN(record, FetchMembership(volume, request.caller().host(), request.generation()));
     return absl::OkStatus();
   };
+  // Read first, since the record of a restore ends both conditions.
+  const bool may_etcd_be_copy = context_.cache.ReadIndex(
+      [](const FleetIndex& index) { return index.topology().cluster.has_unconfirmed_restart(); });
+  const bool is_starting = !context_.restore_detector.CheckStartupDelay(/*create_revision=*/0).ok();
   SW_RETURN_IF_ERROR(UpdateCallerVolume(request.caller(), fetch, kUnknownServedVolumeCode).status());
+  if (may_etcd_be_copy || is_starting) record.clear_quorum_generation();
   return record;
 }
 
 absl::Status NodeRequestHandler::ReportRecord(const pb::ReportRecordRequest& request) {
   absl::Status report_status;
   const auto store = [&](pb::VolumeRecord& volume, Transaction&) {
+    // This lets the owner rely on one replica, which a takeover that etcd has lost may have skipped.
+    if (request.record().quorum_generation() != 0 && request.record().in_sync_replica_ids_size() == 1) {
+      SW_RETURN_IF_ERROR(context_.restore_detector.CheckStartupDelay(
+          context_.cache.GetCreateRevision(MakeVolumeKey(volume.layout().name()))));
+    }
     report_status = StoreMembership(volume, request.caller().host(), request.record());
     if (!context_.access.UsesGrants()) AdoptClaimedSize(volume, kMaxVolumeSize);
     // A refusal of the owner can change the volume too.

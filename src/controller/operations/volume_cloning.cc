@@ -6,10 +6,12 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "controller/operations/assignment_delivery.h"
+#include "controller/operations/fencing_operations.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/replica_count_operations.h"
 #include "controller/operations/snapshot_operations.h"
 #include "controller/operations/volume_creation.h"
+#include "policy/fencing.h"
 #include "policy/replica_count.h"
 #include "policy/serial_assignment.h"
 #include "policy/server_record.h"
@@ -91,6 +93,9 @@ absl::StatusOr<pb::VolumeRecord> CloneSnapshot(const ControllerContext& context,
   pb::VolumeLayout layout =
       MakeEmptyLayout(request.name(), std::max(request.size_bytes(), snapshot.size_bytes()), replica_count);
   SetExplicitDiskSerial(layout, request.disk_serial());
+  SW_ASSIGN_OR_RETURN(const bool is_quorum,
+                      ResolveFencingMode(context, request.fencing(), source.layout().is_quorum_requested()));
+  layout.set_is_quorum_requested(is_quorum);
   std::vector<Reservation> reservations;
   for (const pb::ReplicaLocation& parent : parents) {
     pb::ReplicaLocation& replica = *layout.add_replicas() = parent;
@@ -135,6 +140,7 @@ absl::StatusOr<pb::admin::Volume> CloneVolume(const ControllerContext& context,
                                               const CloneVolumeRequest& request) {
   if (request.size_bytes() != 0) SW_RETURN_IF_ERROR(ValidateVolumeSize(request.size_bytes()));
   if (request.replica_count() != 0) SW_RETURN_IF_ERROR(ValidateReplicaCount(request.replica_count()));
+  if (!request.fencing().empty()) SW_RETURN_IF_ERROR(ParseFencingMode(request.fencing()).status());
   if (!request.disk_serial().empty()) SW_RETURN_IF_ERROR(ValidateDiskSerial(request.disk_serial()));
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.name(), request.request_id()));
   if (!volume) {

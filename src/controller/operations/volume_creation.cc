@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "controller/fleet_view.h"
 #include "controller/operations/assignment_delivery.h"
+#include "controller/operations/fencing_operations.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/replica_count_operations.h"
 #include "controller/operations/request_history.h"
@@ -76,15 +77,17 @@ absl::StatusOr<int> GetRequestedReplicaCount(const admin::CreateVolumeRequest& r
 // A server may have failed since its last heartbeat, so automatic placement tries others.
 absl::StatusOr<pb::VolumeLayout> CreateReplicas(const ControllerContext& context,
                                                 const admin::CreateVolumeRequest& request, int replica_count,
-                                                std::vector<Reservation>& reservations) {
+                                                bool is_quorum, std::vector<Reservation>& reservations) {
   std::vector<std::string> failed_servers;
   while (true) {
     std::vector placements(replica_count, PlacementRequest{.size_bytes = request.size_bytes(),
-                                                           .excluded_servers = failed_servers});
+                                                           .excluded_servers = failed_servers,
+                                                           .uses_quorum = is_quorum});
     for (int index = 0; index < request.servers_size(); ++index)
       placements[index].required_server = request.servers(index);
     pb::VolumeLayout layout = MakeEmptyLayout(request.name(), request.size_bytes(), replica_count);
     SetExplicitDiskSerial(layout, request.disk_serial());
+    layout.set_is_quorum_requested(is_quorum);
     reservations.clear();
     SW_ASSIGN_OR_RETURN(reservations, context.reserver.ReserveReplicas(layout.volume_id(), placements));
     for (const Reservation& reservation : reservations) *layout.add_replicas() = reservation->location;
@@ -156,6 +159,7 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
   pb::VolumeLayout layout =
       MakeEmptyLayout(request.new_name(), original.layout().size_bytes(), GetReplicaCount(original.layout()));
+  layout.set_is_quorum_requested(original.layout().is_quorum_requested());
   pb::ReplicaLocation& target = *layout.add_replicas() = source.location;
   target.set_replica_id(GenerateId(GetThreadRandom()));
   target.clear_retiring();
@@ -244,9 +248,11 @@ absl::StatusOr<admin::Volume> CreateVolume(const ControllerContext& context,
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.name(), request.request_id()));
   if (!volume) {
     SW_RETURN_IF_ERROR(CheckControllersSupportCount(context, replica_count));
+    SW_ASSIGN_OR_RETURN(const bool is_quorum,
+                        ResolveFencingMode(context, request.fencing(), context.policy.is_quorum_default));
     std::vector<Reservation> reservations;
     SW_ASSIGN_OR_RETURN(const pb::VolumeLayout layout,
-                        CreateReplicas(context, request, replica_count, reservations));
+                        CreateReplicas(context, request, replica_count, is_quorum, reservations));
     std::vector<std::string> servers;
     for (const pb::ReplicaLocation& replica : layout.replicas()) servers.push_back(replica.server());
     const std::string detail =

@@ -20,6 +20,7 @@ struct EjectionDecision {
     kHungWrite,
     kSlowDevice,
     kLowCapacity,
+    kUnconfirmedRead,
     kUnavailable,
     kDataLost,
     kRetired

@@ -76,15 +76,19 @@ void ReplicaHealth::RecordDiskLatency(Duration latency) {
   peak_read_latency_.Reset();
 }
 
-MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
-  const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
+MonotonicTime ReplicaHealth::GetSilenceTime(MonotonicTime idle_start) const {
   const Duration lag = GetServerLag(idle_start);
   const Duration silence_timeout =
       std::max(std::clamp(kSilenceLatencyFactor * peak_reply_latency_.GetPeak(idle_start), kHealthyLatency,
                           kMaxSilenceTimeout),
                std::min(kHealthyLatency + kSilentLagRoundCount * lag, kMaxLaggingSilenceTimeout));
-  const MonotonicTime silent_time =
-      idle_start + std::max(std::max(stall_timeout_, silence_timeout) - silent_pause_, kMinSecondTimeout);
+  return idle_start + std::max(std::max(stall_timeout_, silence_timeout) - silent_pause_, kMinSecondTimeout);
+}
+
+MonotonicTime ReplicaHealth::GetStallTime(MonotonicTime wait_start) const {
+  const MonotonicTime idle_start = std::max(wait_start, last_write_progress_time_);
+  const Duration lag = GetServerLag(idle_start);
+  const MonotonicTime silent_time = GetSilenceTime(idle_start);
   // Completions can be as far apart as the device's latency.
   const Duration device_latency =
       std::min({load_.device_time(), GetPeakWriteLatency(idle_start), kMaxStallTimeout});

@@ -46,6 +46,8 @@ class ReplicaHealth {
   // stall_timeout if the server confirms the stall, and longer if it is silent and its replies were recently
   // slow, as on a congested network, or if the disk waits for a file system that serves other disks.
   MonotonicTime GetStallTime(MonotonicTime wait_start) const;
+  // Returns when a server that has answered nothing since `idle_start` counts as stalled.
+  MonotonicTime GetSilenceTime(MonotonicTime idle_start) const;
   MonotonicTime GetEarliestStallTime(MonotonicTime wait_start) const {
     return std::max(wait_start, last_write_progress_time_) + stall_timeout_;
   }

@@ -182,6 +182,8 @@ std::string StallDetector::DescribeDecision(const Replica& replica, const Ejecti
       return fmt::format(
           "the disk makes progress, but a write waited {} ms and {} has over four times the capacity",
           get_age(write->submit_time), survivor);
+    case Cause::kUnconfirmedRead:
+      return fmt::format("it did not confirm a read in quorum mode that {} confirmed", survivor);
     case Cause::kUnavailable:
       return fmt::format("{} for {} ms", replica.DescribeUnavailability(),
                          get_age(replica.link.transition_time()));

@@ -243,7 +243,7 @@ void ReadPath::FinishComparison(uint64_t read_id) {
 void ReadPath::SendAttempt(uint64_t read_id, PendingRead& read, Replica& replica) {
   read.outstanding_mask |= replica.mask();
   read.send_time = context_.clock.GetTime();
-  Attempt attempt{read_id, &replica, read.send_time};
+  Attempt attempt{read_id, &replica, read.send_time, confirmer_.RecordRequest(replica)};
   attempt.comparison = read.comparison;
   if (attempt.comparison) attempt.comparison->ExpectReply(replica.mask());
   if (read.header.type == FrameType::kRead) {
@@ -288,6 +288,7 @@ void ReadPath::SendWithAllocationQuery(const FrameHeader& header, Attempt attemp
 
 void ReadPath::FinishAttempt(const Attempt& attempt, Frame reply) {
   const bool is_disconnected = IsDisconnected(reply);
+  if (IsSuccessful(reply)) confirmer_.RecordReply(*attempt.replica, attempt.read_number);
   if (attempt.comparison) {
     attempt.comparison->AddReply(attempt.replica->mask(), IsSuccessful(reply) && attempt.replica->IsInSync()
                                                               ? reply.payload

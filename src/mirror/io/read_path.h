@@ -7,6 +7,7 @@
 
 #include "base/sequence_map.h"
 #include "mirror/io/read_comparison.h"
+#include "mirror/io/read_confirmer.h"
 #include "mirror/io/read_router.h"
 #include "mirror/io/write_path.h"
 
@@ -20,8 +21,8 @@ namespace sidewinder {
 // result depends on a failed write waits until a replica has stored that write.
 class ReadPath {
  public:
-  ReadPath(MirrorContext& context, WritePath& write_path)
-      : context_(context), write_path_(write_path), router_(context) {}
+  ReadPath(MirrorContext& context, WritePath& write_path, ReadConfirmer& confirmer)
+      : context_(context), write_path_(write_path), confirmer_(confirmer), router_(context) {}
 
   // `range` must fit in one frame.
   void Read(ByteRange range, MonotonicTime arrival_time, ResultCallback<BufferList> callback);
@@ -37,7 +38,7 @@ class ReadPath {
   // takes the blocks out of the unreconciled set.
   void InvalidateReads(ByteRange range);
   void FailReads(const absl::Status& error);
-  bool IsIdle() const { return reads_.empty() && compared_reads_.empty(); }
+  bool IsIdle() const { return reads_.empty() && compared_reads_.empty() && confirmer_.IsIdle(); }
 
  private:
   struct PendingRead {
@@ -68,6 +69,7 @@ class ReadPath {
     uint64_t read_id;
     Replica* replica;
     MonotonicTime send_time;
+    uint64_t read_number;  // See ReadConfirmer.
     bool is_unreconciled = false;
     std::vector<ByteRange> write_back_ranges;
     std::shared_ptr<WriteCapture> capture;  // Set if the replicas may differ in the range.
@@ -121,6 +123,7 @@ class ReadPath {
 
   MirrorContext& context_;
   WritePath& write_path_;
+  ReadConfirmer& confirmer_;
   ReadRouter router_;
   SequenceMap<PendingRead> reads_;
   std::map<uint64_t, ComparedRead> compared_reads_;  // By read id.

@@ -210,6 +210,21 @@ void ReplicaLink::AwaitRecordReceipt(ReplyCallback callback) {
       });
 }
 
+void ReplicaLink::ConfirmStream(ChannelKind channel_kind, absl::AnyInvocable<void(bool)> callback) {
+  pb::ProgressRequest request;
+  *request.mutable_confirmed_stream() = stream_;
+  (channel_kind == ChannelKind::kStream ? stream_channel_ : control_channel_)
+      ->Send({.type = FrameType::kGetProgress, .sequence = kPingSequence}, SerializeMessage(request),
+             [this, callback = std::move(callback)](const FrameHeader&, const Frame& reply) mutable {
+               pb::ProgressReply progress;
+               const bool is_confirmed = IsSuccessful(reply) && ParseMessage(reply.payload, progress) &&
+                                         progress.is_stream_current();
+               if (!is_confirmed && !IsDisconnected(reply))
+                 Disconnect(absl::AbortedError("the server does not confirm the stream"));
+               callback(is_confirmed);
+             });
+}
+
 void ReplicaLink::HandleReply(const FrameHeader& request, Frame reply, ReplyCallback callback) {
   RecordServerLag(request, reply.header.server_lag * kServerLagUnit);
   if (is_polling_) {

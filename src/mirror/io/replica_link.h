@@ -37,6 +37,10 @@ class ReplicaLink final : private RequestChannel::Owner {
   // server answers a rejected record first, which ends the stream.
   void AwaitRecordReceipt(ReplyCallback callback);
 
+  // Asks, without disk I/O, whether the stream is still the replica's latest. Requires IsOpen().
+  enum class ChannelKind { kStream, kControl };
+  void ConfirmStream(ChannelKind channel_kind, absl::AnyInvocable<void(bool is_confirmed)> callback);
+
   bool IsOpen() const { return is_open_; }
   // True once the server refuses every earlier generation, and has reported the replica's state. During an
   // attach, that can precede IsOpen(), since it needs no disk.

@@ -1,5 +1,7 @@
 #include "mirror/membership/attach_decision.h"
 
+#include <utility>
+
 namespace sidewinder {
 namespace {
 
@@ -56,6 +58,12 @@ AttachDecision DecideAttach(const AttachEvidence& evidence) {
   decision.unfenced_mask = needed_mask & ~evidence.fenced_mask & ~evidence.lost_mask;
 
   if (evidence.may_witness_be_copy && decision.unfenced_mask != 0) return decision;
+  // A lost replica counts as the skipped one, since it and another may both be serving the previous owner.
+  const ReplicaMask absent_mask = needed_mask & (~evidence.fenced_mask | evidence.lost_mask);
+  if (evidence.may_skip && !evidence.witness_record && !evidence.is_etcd_outdated &&
+      std::has_single_bit(absent_mask) && absent_mask != kUnknownReplicaMask &&
+      (decision.member_mask & evidence.fenced_mask & ~evidence.lost_mask) != 0)
+    decision.skipped_mask = std::exchange(decision.unfenced_mask, 0);
   if (evidence.witness_record || decision.unfenced_mask == 0)
     decision.candidate_mask = decision.member_mask & evidence.fenced_mask & ~evidence.lost_mask;
   return decision;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <tuple>
@@ -34,6 +35,7 @@ struct AttachEvidence {
   ReplicaMask lost_mask = 0;      // An operator has accepted the loss of the writes that only they hold.
   bool is_etcd_outdated = false;  // A replica has history that etcd lacks, so etcd's set proves nothing.
   bool may_witness_be_copy = false;  // Rules out (b) below. Without etcd, (a) then needs the whole layout.
+  bool may_skip = false;             // etcd has confirmed quorum mode since the fences; see (c) below.
 };
 
 struct AttachDecision {
@@ -44,6 +46,8 @@ struct AttachDecision {
   ReplicaMask suspect_mask = 0;
   // The replicas that are not fenced, and may hold a later record or the only current copy.
   ReplicaMask unfenced_mask = 0;
+  // The one replica that would be in `unfenced_mask` without (c) below.
+  ReplicaMask skipped_mask = 0;
   // The replicas that a resync has started to change. They may mix old and new blocks.
   ReplicaMask inconsistent_mask = 0;
   // The fenced members, or 0 if the attach must wait.
@@ -51,8 +55,17 @@ struct AttachDecision {
 };
 
 // There are candidates once no unseen replica can hold a later committed record:
-//   (a) every replica of etcd's set, which contains the true in-sync set, is fenced or lost; or
-//   (b) one member is fenced, and a witness provides the last committed record.
+//   (a) every replica of etcd's set, which contains the true in-sync set, is fenced or lost;
+//   (b) one member is fenced, and a witness provides the last committed record; or
+//   (c) in quorum mode, all but one replica of (a) are fenced. Its owner needs etcd to rely on that one
+//   alone.
 AttachDecision DecideAttach(const AttachEvidence& evidence);
+
+// True if the replicas of `confirmed_mask`, which no later owner had fenced, rule out that one has skipped
+// the others. Writes wait for the replicas of `required_mask`.
+inline bool IsOwnershipConfirmed(ReplicaMask confirmed_mask, ReplicaMask in_sync_mask,
+                                 ReplicaMask required_mask) {
+  return std::popcount(confirmed_mask & in_sync_mask) >= 2 || (required_mask & ~confirmed_mask) == 0;
+}
 
 }  // namespace sidewinder

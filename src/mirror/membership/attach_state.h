@@ -18,6 +18,8 @@ class AttachState {
   bool is_serving() const { return is_serving_; }
   // The same, but only once a replica has stored that record or a later one.
   bool is_serving_guests() const { return is_serving_ && guest_start_time_; }
+  // See docs/quorum.md. From the first commit on, only Membership changes it.
+  bool is_quorum_mode() const { return is_quorum_mode_; }
   // How long the attach has waited for late opens, and for records that it then had to replace.
   Duration lag() const { return lag_; }
   // True if the attach has used part of the 2 s of a request that arrived at `arrival_time`.
@@ -37,6 +39,7 @@ class AttachState {
     fence_.set_generation(generation);
     fence_.set_incarnation(incarnation);
   }
+  void SetQuorumMode(bool is_quorum_mode) { is_quorum_mode_ = is_quorum_mode; }
   void SetLag(Duration lag) { lag_ = lag; }
   void AddLag(Duration lag) { lag_ += lag; }
   void StartServing() {
@@ -49,6 +52,7 @@ class AttachState {
  private:
   pb::Fence fence_;
   bool is_serving_ = false;
+  bool is_quorum_mode_ = false;
   std::optional<MonotonicTime> guest_start_time_;
   Duration lag_{};
 };

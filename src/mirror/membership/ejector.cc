@@ -26,6 +26,8 @@ Ejector::SuspectList Ejector::FindSuspects() {
   const auto evaluate_replica = [&](const Replica* replica, bool may_retire) {
     auto decision = detector_.EvaluateReplica(*replica, may_retire);
     if (decision) PostponeForFailingSurvivors(*decision);
+    if (const auto read_decision = confirmer_.EvaluateReplica(*replica))
+      decision = decision ? SelectEarliestDecision({*decision, *read_decision}) : read_decision;
     if (!decision || !context_.clock.CheckDeadline(decision->prepare_time)) return;
     (decision->cause == EjectionDecision::Cause::kRetired ? retiring : failing)
         .push_back({replica, *decision});

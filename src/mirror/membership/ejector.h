@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/detection/stall_detector.h"
+#include "mirror/io/read_confirmer.h"
 #include "mirror/membership/membership.h"
 
 namespace sidewinder {
@@ -10,8 +11,9 @@ namespace sidewinder {
 // ejected.
 class Ejector {
  public:
-  Ejector(MirrorContext& context, const StallDetector& detector, Membership& membership)
-      : context_(context), detector_(detector), membership_(membership) {}
+  Ejector(MirrorContext& context, const StallDetector& detector, const ReadConfirmer& confirmer,
+          Membership& membership)
+      : context_(context), detector_(detector), confirmer_(confirmer), membership_(membership) {}
 
   void Advance();
 
@@ -40,6 +42,7 @@ class Ejector {
 
   MirrorContext& context_;
   const StallDetector& detector_;
+  const ReadConfirmer& confirmer_;
   Membership& membership_;
   // With more than two replicas: those that held up the current reduction by not storing its record.
   ReplicaMask unresponsive_mask_ = 0;

@@ -98,18 +98,33 @@ void Membership::CheckInvariants() const {
   SW_CHECK_THAT((rejoining_mask_ & ~required_mask) == 0, describe_state());
 }
 
+pb::MembershipRecord Membership::AddMode(pb::MembershipRecord record) const {
+  record.set_quorum_generation(context_.attach.is_quorum_mode() ? context_.attach.fence().generation() : 0);
+  return record;
+}
+
+void Membership::AddToStatus(MirrorStatus& status) const {
+  status.ejection_count = ejection_count_;
+  if (!context_.attach.is_serving() || !report_call_.HasFailed() || !is_awaiting_etcd_ ||
+      context_.replicas.GetRequiredMask() == context_.replicas.GetInSyncMask())
+    return;
+  status.state = VolumeState::kStalled;
+  status.wait_reason =
+      "waiting for etcd, which must store an ejection that leaves one replica in quorum mode";
+}
+
 void Membership::StoreState() {
   pb::MirrorState state;
   state.set_generation(context_.attach.fence().generation());
   state.set_incarnation(context_.attach.fence().incarnation());
-  if (committed_record_) *state.mutable_record() = *committed_record_;
+  if (committed_record_) *state.mutable_record() = AddMode(*committed_record_);
   state.set_may_be_copy(may_be_copy_);
   *state.mutable_layout() = context_.layout();
   context_.environment.state_file.StoreState(state);
 }
 
 pb::MembershipRecord Membership::GetCommittedRecord() const {
-  pb::MembershipRecord record = *committed_record_;
+  pb::MembershipRecord record = AddMode(*committed_record_);
   record.set_size_bytes(context_.layout().size_bytes());
   *record.mutable_marks() = context_.replicas.GetMarks(kAllReplicasMask);
   return record;
@@ -132,7 +147,8 @@ void Membership::Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_
       record.add_suspect_replica_ids(replica->id());
   }
   *record.mutable_marks() = context_.replicas.GetMarks(kAllReplicasMask);
-  if (kind == ProposalKind::kRejoin) unreported_record_ = record;
+  if (kind == ProposalKind::kRejoin) unreported_record_ = AddMode(record);
+  if (kind == ProposalKind::kDisableQuorum) unreported_record_ = record;
   proposal_ = {.kind = kind,
                .mask = mask,
                .record = std::move(record),
@@ -187,11 +203,21 @@ void Membership::CommitProposal() {
                 fmt::format("unprepared_mask={:b} record={{{}}}", GetUnpreparedMask(),
                             proposal_->record.ShortDebugString()));
   has_stored_record_ |= GetUnpreparedMask() != proposal_->mask;
+  if (IsProposed(ProposalKind::kEnableQuorum) || IsProposed(ProposalKind::kDisableQuorum)) {
+    CountRareBranch("mirror.fencing_mode_switched");
+    context_.attach.SetQuorumMode(IsProposed(ProposalKind::kEnableQuorum));
+    context_.clock.WakeNow();
+  }
   committed_record_ = std::move(proposal_->record);
-  may_be_copy_ = false;
+  may_be_copy_ = is_disabling_quorum_ = false;
   proposal_.reset();
   ejection_count_ = committed_record_->ejection_count();
   StoreState();
+}
+
+void Membership::ReportCommit() {
+  unreported_record_ = AddMode(*committed_record_);
+  is_awaiting_etcd_ = context_.attach.is_quorum_mode() && committed_record_->in_sync_replica_ids_size() == 1;
 }
 
 void Membership::CommitReduction(const EjectionEvidence& evidence) {
@@ -201,7 +227,7 @@ void Membership::CommitReduction(const EjectionEvidence& evidence) {
   const ReplicaMask surplus_mask = replicas.GetSurplusMask();
   const MonotonicTime current_time = context_.clock.GetTime();
   CommitProposal();
-  unreported_record_ = committed_record_;
+  ReportCommit();
   rejoining_mask_ = 0;
 
   for (Replica* replica : replicas.Select(excluded_mask & replicas.GetRequiredMask())) {
@@ -214,8 +240,6 @@ void Membership::CommitReduction(const EjectionEvidence& evidence) {
     context_.EmitEvent(is_surplus ? MirrorEvent::Kind::kRetired : MirrorEvent::Kind::kEjected, replica,
                        evidence[replica->slot_index]);
   }
-  is_awaiting_etcd_ =
-      context_.config.ejection_witness == EjectionWitness::kEtcd && !replicas.Select(excluded_mask).empty();
   if (!is_awaiting_etcd_) ExcludeLeavingReplicas();
 }
 
@@ -282,27 +306,46 @@ void Membership::RecordStoredAttachRecord(const Replica& member) {
 void Membership::Advance() {
   if (context_.attach.is_serving() && !has_stored_record_) RetryAttachRecord();
   if (context_.attach.is_serving()) CheckInvariants();
-  if (context_.attach.is_serving() && !unreported_record_ && rejoining_mask_ == 0 && needs_repeated_report_) {
+  if (context_.attach.is_serving() && !unreported_record_ && rejoining_mask_ == 0 && !is_disabling_quorum_ &&
+      !is_awaiting_etcd_ && needs_repeated_report_) {
     needs_repeated_report_ = false;
     unreported_record_ = GetCommittedRecord();
   }
-  if (unreported_record_) {
-    ReportToEtcd();
-    if (IsProposed(ProposalKind::kRejoin)) return;
-  } else if (is_awaiting_etcd_) {
-    is_awaiting_etcd_ = false;
+  if (!unreported_record_ && std::exchange(is_awaiting_etcd_, false)) {
     ExcludeLeavingReplicas();
     context_.clock.WakeNow();
   }
-  // After a restore of etcd, a single label can be the source of a larger size.
-  if (context_.attach.is_serving() && !proposal_ && proposed_size_bytes_ < context_.layout().size_bytes())
-    Propose(ProposalKind::kRefresh, context_.replicas.GetInSyncMask());
+  if (context_.attach.is_serving() && !proposal_) ProposeIdleChange();
+  if (unreported_record_) {
+    ReportToEtcd();
+    if (IsProposed(ProposalKind::kRejoin) || IsProposed(ProposalKind::kDisableQuorum)) return;
+  }
   if (!proposal_) return;
   if (context_.attach.is_serving() && HasReduction() && HaveFailedProposal(proposal_->mask))
     write_path_.FailWritesWithoutSpace();
   if (GetUnpreparedMask() != 0 && !HaveSourcesFailedRejoin()) return StoreOnReplicas();
   if (IsProposed(ProposalKind::kRejoin)) return CommitRejoin();
-  if (IsProposed(ProposalKind::kRefresh)) proposal_.reset();
+  if (IsProposed(ProposalKind::kRefresh)) {
+    proposal_.reset();
+    return ProposeIdleChange();
+  }
+  if (HasReduction()) return;
+  CommitProposal();
+  if (context_.attach.is_quorum_mode()) ReportCommit();
+}
+
+void Membership::ProposeIdleChange() {
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  const bool is_quorum_mode = context_.attach.is_quorum_mode();
+  if ((is_quorum_mode != context_.layout().is_quorum_requested() || is_disabling_quorum_) &&
+      rejoining_mask_ == 0 && !is_awaiting_etcd_ && has_stored_record_) {
+    is_disabling_quorum_ = is_quorum_mode;
+    Propose(is_quorum_mode ? ProposalKind::kDisableQuorum : ProposalKind::kEnableQuorum, in_sync_mask);
+  } else if (proposed_size_bytes_ < context_.layout().size_bytes()) {
+    // After a restore of etcd, a single label can be the source of a larger size.
+    Propose(ProposalKind::kRefresh, in_sync_mask);
+  }
+  if (proposal_) context_.clock.WakeNow();
 }
 
 void Membership::StoreOnReplicas() {
@@ -356,6 +399,7 @@ void Membership::SendRecord(Replica& replica) {
 
 void Membership::ReportToEtcd() {
   if (!report_call_.IsDue()) return;
+  unreported_record_->set_verification_id(context_.layout().verification_id());
   context_.environment.control_plane.ReportRecord(
       *unreported_record_,
       report_call_.StartAttempt(

@@ -19,7 +19,10 @@ enum class RecordKind { kTentative, kFinal };
 //   reduction (attach, ejection):  the remaining replicas, then the state file (the commit), then etcd
 //   rejoin:                        etcd, then all replicas, then the state file (the commit)
 //
-// So etcd's set always contains the true in-sync set. Other components decide when a change is due. If every
+// Quorum mode is enabled in the order of a reduction, and disabled in that of a rejoin, so etcd has it only
+// while the owner does. In that mode, a record with one member takes effect only once etcd has it.
+//
+// etcd's set always contains the true in-sync set. Other components decide when a change is due. If every
 // in-sync replica is stalled or keeps failing a rejoin record, the rejoin is committed without them, and they
 // are ejected. An attach is committed without them too, so that a resync can start. Writes then wait until
 // the members of a record have stored it, and reads until they or etcd have.
@@ -100,16 +103,17 @@ class Membership {
 
   void Advance();
 
-  // True between a commit and etcd's confirmation under EjectionWitness::kEtcd. No change may start
-  // meanwhile.
+  // True between the commit of a record with one member in quorum mode, and etcd's confirmation. No change
+  // may start meanwhile.
   bool IsAwaitingEtcd() const { return is_awaiting_etcd_; }
-  uint64_t ejection_count() const { return ejection_count_; }
+  void AddToStatus(MirrorStatus& status) const;
   // Returns the committed record with current marks.
   pb::MembershipRecord GetCommittedRecord() const;
 
  private:
-  // kRefresh stores the current set again, and is never committed.
-  enum class ProposalKind { kReduction, kRefresh, kRejoin };
+  // kRefresh stores the current set again, and is never committed. The last two keep the set, and any other
+  // proposal replaces them.
+  enum class ProposalKind { kReduction, kRefresh, kRejoin, kEnableQuorum, kDisableQuorum };
   struct Proposal {
     ProposalKind kind;
     ReplicaMask mask;
@@ -133,6 +137,10 @@ class Membership {
   void MakeStale(Replica& replica);
   bool HoldsCommittedRecord(const Replica& replica) const;
   void Propose(ProposalKind kind, ReplicaMask mask, RecordKind record_kind = RecordKind::kFinal);
+  // Returns `record` as etcd and the state file store it.
+  pb::MembershipRecord AddMode(pb::MembershipRecord record) const;
+  void ProposeIdleChange();
+  void ReportCommit();
   void FinalizeReduction();
   void RetryAttachRecord();
   void RecordStoredAttachRecord(const Replica& member);
@@ -161,6 +169,8 @@ class Membership {
   bool has_stored_record_ = false;
   bool has_reported_record_ = false;
   bool is_awaiting_etcd_ = false;
+  bool is_disabling_quorum_ =
+      false;  // Until the next commit, etcd may hold a higher record without the mode.
   std::optional<pb::MembershipRecord> unreported_record_;
   bool needs_repeated_report_ = false;
   RetryingCall report_call_;

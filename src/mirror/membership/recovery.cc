@@ -64,10 +64,12 @@ bool RefutesWitness(const pb::MembershipRecord& etcd_record, const pb::Membershi
   if (!IsFromOwner(etcd_record))
     return absl::c_none_of(witness_record.in_sync_replica_ids(),
                            [&](ReplicaId replica_id) { return IsInSync(etcd_record, replica_id); });
-  // Only a rejoin reaches etcd before the state file.
+  // Only a rejoin and the end of quorum mode reach etcd before the state file. No earlier release has that
+  // mode.
   const bool is_rejoin = IsStrictSuperset(etcd_record, witness_record) &&
                          etcd_record.ejection_count() == witness_record.ejection_count();
-  return GetVersion(etcd_record) > GetVersion(witness_record) && !is_rejoin;
+  return GetVersion(etcd_record) > GetVersion(witness_record) && !is_rejoin &&
+         witness_record.quorum_generation() == 0;
 }
 
 }  // namespace
@@ -89,6 +91,7 @@ Recovery::Recovery(MirrorContext& context, const StallDetector& detector, Member
 void Recovery::Restart(const pb::MirrorState& state) {
   open_time_ = context_.clock.GetTime();
   context_.attach.SetFence(state.generation(), state.incarnation() + 1);
+  context_.attach.SetQuorumMode(HasQuorumMode(state.record(), state.generation()));
   context_.AdoptLayout(state.layout());
   witness_record_ = state.record();
   for (Replica* replica : context_.replicas.Select()) {
@@ -114,6 +117,7 @@ void Recovery::HandleGrant(const pb::Grant& grant) {
   }
   open_time_ = context_.clock.GetTime();
   context_.attach.SetFence(grant.generation(), /*incarnation=*/1);
+  context_.attach.SetQuorumMode(HasQuorumMode(grant.record(), grant.generation()));
   context_.AdoptLayout(grant.layout());
   previous_generation_ = grant.previous_generation();
   etcd_record_ = grant.record();
@@ -245,7 +249,8 @@ AttachEvidence Recovery::CollectEvidence() const {
   AttachEvidence evidence{.fenced_mask = replicas.GetMask(&Replica::IsFenced),
                           .lost_mask = replicas.GetMask(&Replica::is_lost),
                           .is_etcd_outdated = is_etcd_outdated_,
-                          .may_witness_be_copy = may_witness_be_copy_};
+                          .may_witness_be_copy = may_witness_be_copy_,
+                          .may_skip = context_.attach.is_quorum_mode()};
   if (etcd_record_) evidence.etcd_record = SummarizeRecord(*etcd_record_);
   if (witness_record_) evidence.witness_record = SummarizeRecord(*witness_record_);
   for (const Replica* replica : replicas.Select()) {
@@ -310,6 +315,29 @@ bool Recovery::CanDecide(const AttachDecision& decision, ReplicaMask open_mask) 
   return context_.clock.CheckDeadline(deadline);
 }
 
+bool Recovery::CheckGrant(ReplicaMask fenced_mask, bool skips_replica) {
+  const bool are_fences_checked = (fenced_mask & ~checked_fence_mask_) == 0;
+  if (are_fences_checked && (!skips_replica || is_quorum_confirmed_)) return true;
+  if (are_fences_checked) {
+    CountRareBranch("mirror.skip_refused");
+    wait_reason_ +=
+        "; quorum mode skips it once etcd's data is known to be current, which after a restart of etcd may "
+        "take `sidewinder controller confirm-etcd`";
+    if (!context_.clock.CheckDeadline(grant_check_time_)) return false;
+  } else {
+    wait_reason_ = "waiting for a controller to confirm the grant";
+  }
+  if (!control_call_.IsDue()) return false;
+  const uint64_t generation = context_.attach.fence().generation();
+  context_.environment.control_plane.FetchRecord(
+      generation, control_call_.StartAttempt([=, this](const auto& record) {
+        checked_fence_mask_ |= fenced_mask;
+        is_quorum_confirmed_ = HasQuorumMode(*record, generation);
+        grant_check_time_ = context_.clock.GetTime() + kRecordRefreshInterval;
+      }));
+  return false;
+}
+
 void Recovery::DecideInSyncSet() {
   DetectOutdatedGrant();
   const pb::MembershipRecord highest_record = GetHighestRecord();
@@ -335,10 +363,16 @@ void Recovery::DecideInSyncSet() {
     return;
   }
   if (!CanDecide(decision, open_mask)) return;
+  if (decision.skipped_mask != 0) wait_reason_ = DescribeWait(decision, decision.skipped_mask);
+  if (!witness_record_ &&
+      !CheckGrant(context_.replicas.GetMask(&Replica::IsFenced), decision.skipped_mask != 0))
+    return;
   kept_mask_ = open_mask & ~unverifiable_mask_;
   if (!witness_record_) kept_mask_ = MergeRecentWrites(kept_mask_, candidate_mask & ~decision.suspect_mask);
-  if (!HasDecided()) return;
+  if (HasDecided()) AdoptDecision(decision, highest_record);
+}
 
+void Recovery::AdoptDecision(const AttachDecision& decision, const pb::MembershipRecord& highest_record) {
   // A prepared record already counts the ejection that the commit is about to count.
   membership_.SetEjectionCount(witness_record_.value_or(highest_record).ejection_count());
   membership_.SetCompleteSequence(complete_sequence_);
@@ -360,8 +394,15 @@ void Recovery::DecideInSyncSet() {
             ? "its ejection was prepared before the host stopped"
             : "it restarted together with the previous host, and may lack the last writes";
   }
-  if (!witness_record_ && std::has_single_bit(candidate_mask))
-    ReportMissingMarks(*context_.replicas.Select(candidate_mask).front());
+  // If it opens before the commit, nothing has shown that it has the last writes.
+  skipped_mask_ = decision.skipped_mask;
+  unverifiable_mask_ |= skipped_mask_;
+  for (const Replica* replica : context_.replicas.Select(skipped_mask_)) {
+    CountRareBranch("mirror.replica_skipped");
+    evidence_[replica->slot_index] = "skipped in quorum mode: " + replica->DescribeUnavailability();
+  }
+  if (!witness_record_ && std::has_single_bit(decision.candidate_mask))
+    ReportMissingMarks(*context_.replicas.Select(decision.candidate_mask).front());
   if (first_fence_time_) context_.attach.SetLag(context_.clock.GetTime() - *first_fence_time_);
   InitializeDataPath();
 }
@@ -545,7 +586,7 @@ bool Recovery::PrepareInSyncSet(std::optional<MonotonicTime> arrival_time) {
   const auto is_connecting = [](const Replica& replica) {
     return replica.IsInSync() && !replica.is_lost() && replica.link.IsConnecting();
   };
-  return context_.replicas.GetMask(is_connecting) == 0 ||
+  return (context_.replicas.GetMask(is_connecting) & ~skipped_mask_) == 0 ||
          context_.clock.CheckDeadline(open_time_ + (arrival_time ? kHealthyLatency : kIdleHandshakeTimeout));
 }
 

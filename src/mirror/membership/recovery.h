@@ -69,7 +69,12 @@ class Recovery {
   std::string DescribeWait(const AttachDecision& decision, ReplicaMask awaited_mask) const;
   // True if etcd and the replicas outside `open_mask`, which is not 0, have had their time to answer.
   bool CanDecide(const AttachDecision& decision, ReplicaMask open_mask);
+  // Without a witness: returns true once etcd has confirmed the grant after the fences of `fenced_mask`, and
+  // also quorum mode if `skips_replica`. A restore of etcd may have lost the grant, or a later one.
+  bool CheckGrant(ReplicaMask fenced_mask, bool skips_replica);
   void DecideInSyncSet();
+  // Makes the members of `decision` in sync, once `kept_mask_` is set.
+  void AdoptDecision(const AttachDecision& decision, const pb::MembershipRecord& highest_record);
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;
   // Returns the replicas to keep once they have the last writes of all candidates, and until then 0.
   ReplicaMask MergeRecentWrites(ReplicaMask preferred_mask, ReplicaMask candidate_mask);
@@ -111,6 +116,10 @@ class Recovery {
   ReplicaMask unverifiable_mask_ = 0;                   // Members that are kept only if no other one can be.
   ReplicaMask deferring_mask_ = 0;                      // Members whose resync may skip `ambiguous_intent_`.
   ReplicaMask unresponsive_mask_ = 0;                   // Dropped for not storing the record.
+  ReplicaMask skipped_mask_ = 0;                        // See AttachDecision. It counts as unverifiable.
+  ReplicaMask checked_fence_mask_ = 0;                  // Fenced before a successful grant check.
+  bool is_quorum_confirmed_ = false;                    // By the last grant check.
+  MonotonicTime grant_check_time_;                      // Of the next one that only waits for that.
   std::optional<MonotonicTime> first_fence_time_;       // Since when there are candidates.
   SectorSet intent_;                                    // Of every replica that has been kept.
   SectorSet unreconciled_intent_;  // The same without a known mismatch, which a resync must still compare.

@@ -44,9 +44,11 @@ class ControlPlane {
   // What servers require of this host: the latest Grant::signed_grant. Needs no controller.
   virtual std::string GetSignedGrant() const { return ""; }
   // A linearizable read for an owner that is opening. PermissionDenied also if `generation` has detached.
+  // The record lacks quorum_generation while the controller cannot rule out that etcd's data is an old copy.
   virtual void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) = 0;
   // Succeeds if etcd now holds `record`. Fails with FailedPrecondition if it holds a higher version of the
-  // same generation, or if `record` names a replica that is no longer in the layout.
+  // same generation, or if `record` names a replica that is no longer in the layout. Fails with
+  // Unavailable if its verification_id is outdated.
   virtual void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) = 0;
   // Sets the clean flag, and stores `record`. If etcd holds a higher version, it takes only the later marks.
   // A record without members restores the flag that the grant of its generation had.

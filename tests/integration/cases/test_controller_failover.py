@@ -100,9 +100,9 @@ def test_handover_avoids_a_paused_node(start_cluster, exit_stack, role):
 
 @pytest.mark.isolated
 @pytest.mark.parametrize("role", ["controller", "etcd"])
-def test_ejection_witness_avoids_a_paused_node(start_cluster, role):
+def test_quorum_ejection_avoids_a_paused_node(start_cluster, role):
     cluster = start_cluster(servers=2, controllers=3, etcd_members=3,
-                            set=["host.mirror.ejection_witness=etcd"])
+                            set=["controller.default_fencing=quorum"])
     for node, uri in zip(cluster.get_node_names(role), cluster.create_attached_volumes(3, "1G").values()):
         with connect_nbd(uri) as client:
             client.pwrite(b"d" * 4096, 0)

@@ -140,9 +140,9 @@ def test_isolated_host_is_given_up_only_explicitly_and_its_writes_can_be_salvage
                   "the salvaged copy lacks the isolated write")
 
 
-def test_isolated_host_acknowledges_no_write_with_the_etcd_witness(start_cluster):
+def test_isolated_host_acknowledges_no_write_in_quorum_mode(start_cluster):
     cluster, uri = start_volume(start_cluster, servers=3, hosts=2, enable_partitions=True,
-                                set=["host.mirror.ejection_witness=etcd"])
+                                set=["controller.default_fencing=quorum"])
     with connect_nbd(uri) as client:
         cluster.run("cluster", "partition", "host0,server0", "controller0,host1,server1,server2")
         arguments = ("server", "declare-lost", "server0", "--allow-data-loss")

@@ -106,8 +106,8 @@ def test_serving_owner_is_verified_if_no_revision_is_lost(start_cluster, server_
     wait_for_promise(lambda: cluster.run(*command, check=False).returncode == 0, "vol0 is verified", 15)
 
 
-def test_restarted_owner_gets_its_ejection_witnessed(start_cluster):
-    cluster = start_cluster(servers=3, set=["host.mirror.ejection_witness=etcd"])
+def test_restarted_quorum_owner_waits_for_the_server_that_a_takeover_may_have_used(start_cluster):
+    cluster = start_cluster(servers=3, set=["controller.default_fencing=quorum"])
     save_snapshot(cluster)
     uri = create_written_volume(cluster, OLD_DATA)
     time.sleep(2)  # Each server receives a position that the snapshot lacks.
@@ -115,6 +115,9 @@ def test_restarted_owner_gets_its_ejection_witnessed(start_cluster):
     cluster.run("cluster", "kill", "server1", "host0")
     cluster.run("cluster", "start", "host0")
     restore_etcd(cluster)
+    wait_for_volume(cluster, lambda volume: "server1 has not answered" in volume["wait_reason"],
+                    "vol0 waits for server1")
+    cluster.run("cluster", "start", "server1")
     write_volume(uri, NEW_DATA)
 
 

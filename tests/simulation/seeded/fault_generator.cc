@@ -43,6 +43,8 @@ const std::vector<FaultGenerator::FaultKind>& FaultGenerator::ListFaultKinds() {
       {"fault.skew_clock", &FaultGenerator::SkewClock},
       {"fault.lose_host_and_disk", &FaultGenerator::LoseHostAndDisk},
       {"fault.take_over_volume", &FaultGenerator::TakeOverVolume},
+      {"fault.take_over_isolated_volume", &FaultGenerator::TakeOverIsolatedVolume},
+      {"fault.change_fencing_mode", &FaultGenerator::ChangeFencingMode},
       {"fault.detach_volume", &FaultGenerator::DetachVolume},
       {"fault.migrate_volume", &FaultGenerator::MigrateVolume},
       {"fault.move_replica", &FaultGenerator::MoveReplica},
@@ -70,8 +72,12 @@ FaultGenerator::FaultGenerator(World& world, const std::vector<std::string>& for
   // A kind that is drawn twice has twice the weight.
   for (uint64_t count = random_.DrawElement({2, 3, 4, 6, 9, 14, 30}); count > 0; --count)
     enabled_kinds_.push_back(ListFaultKinds()[random_.DrawIndex(ListFaultKinds().size())]);
+  std::vector<std::string> added_kinds = forced_kinds;
+  for (const char* name : {"take_over_isolated_volume", "change_fencing_mode"}) {
+    if (world.config().quorum_volume_count > 0 && random_.DrawBool(0.4)) added_kinds.emplace_back(name);
+  }
   for (const FaultKind& kind : ListFaultKinds())
-    enabled_kinds_.insert(enabled_kinds_.end(), std::ranges::count(forced_kinds, kind.GetShortName()), kind);
+    enabled_kinds_.insert(enabled_kinds_.end(), std::ranges::count(added_kinds, kind.GetShortName()), kind);
   InjectPeriodically();
 }
 

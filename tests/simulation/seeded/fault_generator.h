@@ -109,6 +109,9 @@ class FaultGenerator {
 
   // In operator_commands.cc.
   bool TakeOverVolume();
+  // Cuts off the owner together with one server, while its guest keeps running.
+  bool TakeOverIsolatedVolume();
+  bool ChangeFencingMode();
   bool DetachVolume();
   bool MigrateVolume();
   bool MoveReplica();

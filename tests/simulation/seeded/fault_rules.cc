@@ -71,10 +71,14 @@ bool CanRollBackEtcd(World& world) {
 bool CanDeclareLost(World& world, const std::string& server) {
   if (AreMarksNeeded(world)) return false;
   if (!HoldsLastCopy(world, server)) return true;
-  const auto is_restored = [](const auto& entry) { return !IsFromOwner(entry.second.membership()); };
-  return world.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
-         world.controller().AreVolumesVerified() &&
-         std::ranges::none_of(world.controller().etcd().volumes, is_restored) &&
+  // etcd's set then has no member that lacks an acknowledged write, unless two others have it.
+  const auto is_protected = [](const auto& entry) {
+    const pb::VolumeRecord& volume = entry.second;
+    return volume.layout().is_quorum_requested() && HasQuorumMode(volume.membership(), volume.generation()) &&
+           volume.layout().lost_replica_ids().empty();
+  };
+  return world.controller().AreVolumesVerified() &&
+         std::ranges::all_of(world.controller().etcd().volumes, is_protected) &&
          world.scheduler().random().DrawBool(0.3);
 }
 

@@ -111,7 +111,8 @@ bool FaultGenerator::LoseStateFiles() {
   SimulatedHost& host = DrawHost();
   host.Crash();
   host.state_files().clear();
-  if (random_.DrawBool()) {
+  // No earlier release has quorum mode.
+  if (random_.DrawBool() && world_.config().quorum_volume_count == 0) {
     CountRareBranch("world.state_files_copied_back");
     host.state_files() = DrawSnapshot().state_files.at(host.name());
     for (auto& [volume_id, state_file] : host.state_files()) state_file.RemoveCopyDetection();

@@ -23,6 +23,42 @@ bool FaultGenerator::TakeOverVolume() {
   return true;
 }
 
+bool FaultGenerator::TakeOverIsolatedVolume() {
+  const VolumeId volume_id = DrawVolume();
+  const pb::VolumeRecord& volume = world_.GetVolumeRecord(volume_id);
+  const SimulatedHost& successor = world_.hosts()[random_.DrawIndex(world_.hosts().size())];
+  if (AreMarksNeeded(world_) || volume.owner_host().empty() || volume.owner_host() == successor.name())
+    return false;
+  const SimulatedHost& owner = world_.FindHost(volume.owner_host());
+  const auto& replicas = volume.layout().replicas();
+  const SimulatedServer& isolated_server =
+      world_.FindServer(replicas[static_cast<int>(random_.DrawIndex(replicas.size()))].server());
+  const Duration duration = random_.DrawDuration(3s, 12s);
+  const auto cut_path = [&](const SimulatedNode& first, const SimulatedNode& second) {
+    const auto set_blocked = [this, &first, &second](bool is_blocked) {
+      world_.SetBlocked(first, second, is_blocked);
+      world_.SetBlocked(second, first, is_blocked);
+    };
+    set_blocked(true);
+    ScheduleEnd(duration + random_.DrawLogDuration(1ms, 2s), std::bind_front(set_blocked, false));
+  };
+  cut_path(owner, world_.controller());
+  cut_path(isolated_server, world_.controller());
+  cut_path(successor, isolated_server);
+  for (const SimulatedServer& server : world_.servers()) {
+    if (&server != &isolated_server) cut_path(owner, server);
+  }
+  world_.admin().AttachVolume(volume_id, successor.name(), AttachKind::kTakeover);
+  return true;
+}
+
+bool FaultGenerator::ChangeFencingMode() {
+  if (world_.config().quorum_volume_count == 0) return false;
+  const VolumeId volume_id = DrawVolume();
+  world_.admin().SetFencingMode(volume_id, !world_.GetVolumeRecord(volume_id).layout().is_quorum_requested());
+  return true;
+}
+
 bool FaultGenerator::DetachVolume() {
   const VolumeId volume_id = DrawVolume();
   const bool is_forced = !AreMarksNeeded(world_) && random_.DrawBool(0.2);

@@ -24,7 +24,7 @@ constexpr Duration kRestoreTimeout = 10s;
 // How long a volume without an intact copy is observed for wrong answers.
 constexpr Duration kLostVolumeObservationPeriod = 5s;
 
-WorldConfig DrawWorldConfig(uint64_t seed, bool uses_snapshots) {
+WorldConfig DrawWorldConfig(uint64_t seed, bool uses_snapshots, bool uses_quorum) {
   SeededRandom random(seed);
   WorldConfig config{.seed = random.DrawBits()};
   config.server_count = random.DrawElement({2, 3, 3, 4});
@@ -41,7 +41,8 @@ WorldConfig DrawWorldConfig(uint64_t seed, bool uses_snapshots) {
   config.network.bytes_per_second = random.DrawElement<uint64_t>({0, 100 * kMiB});
   if (random.DrawBool(0.3)) config.mirror.stall_timeout = random.DrawDuration(400ms, 1100ms);
   if (random.DrawBool(0.3)) config.mirror.unavailable_timeout = 2s;
-  if (random.DrawBool(0.25)) config.mirror.ejection_witness = EjectionWitness::kEtcd;
+  if (random.DrawBool(0.35) || uses_quorum)
+    config.quorum_volume_count = random.DrawInteger(1, config.volume_count);
   if (random.DrawBool(0.3)) config.replica.server_bandwidth_bytes_per_second = config.disk_bytes_per_second;
   config.replica.max_resyncs_per_disk = random.DrawElement({1, 2});
   if (random.DrawBool(0.4)) config.control.rebuild_delay = config.control.failed_disk_rebuild_delay = 1s;
@@ -59,9 +60,9 @@ WorldConfig DrawWorldConfig(uint64_t seed, bool uses_snapshots) {
     config.medium.size = 2560 * kGiB;
   if (uses_snapshots) config.cloned_replica_count = random.DrawElement({0, 0, 0, 1, 3});
   config.controller_manages_snapshots = uses_snapshots && random.DrawBool();
-  spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms is_etcd_witness={}", seed,
-               config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
-               config.mirror.ejection_witness == EjectionWitness::kEtcd);
+  spdlog::info("seed={} volume_size={} disk_bytes_per_second={} stall_timeout={}ms quorum_volume_count={}",
+               seed, config.volume_size, config.disk_bytes_per_second, config.mirror.stall_timeout / 1ms,
+               config.quorum_volume_count);
   return config;
 }
 
@@ -240,7 +241,8 @@ class BranchRecorder {
 
 SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& forced_fault_kinds, bool uses_snapshots) {
   SeedResult result;
-  World world(DrawWorldConfig(seed, uses_snapshots));
+  World world(DrawWorldConfig(seed, uses_snapshots,
+                              std::ranges::count(forced_fault_kinds, "change_fencing_mode") > 0));
   SeededRandom& random = world.scheduler().random();
   std::deque<Workload> workloads;
   for (Guest& guest : world.guests())

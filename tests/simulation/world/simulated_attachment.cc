@@ -75,8 +75,8 @@ bool SimulatedAttachment::IsEtcdReachableSince(MonotonicTime time) const {
          time - SimulatedController::kRecoveryDuration;
 }
 
-bool SimulatedAttachment::HasHealthyMemberSince(MonotonicTime time) const {
-  return std::ranges::any_of(state_file_.join_times(), [&](const auto& entry) {
+int SimulatedAttachment::CountHealthyMembersSince(MonotonicTime time) const {
+  return std::ranges::count_if(state_file_.join_times(), [&](const auto& entry) {
     const auto& [replica_id, join_time] = entry;
     return std::max(join_time, GetRecoveryTime(replica_id)) <= time;
   });
@@ -92,10 +92,8 @@ bool SimulatedAttachment::IsServiceOwed(MonotonicTime arrival_time) const {
                         volume.assignment_sequence() >= removal_sequence_;
   if (!is_owner || impairments.GetRecoveryTime({host_.name(), volume.layout().name()}) > arrival_time)
     return false;
-  if (world_.config().mirror.ejection_witness == EjectionWitness::kEtcd &&
-      !IsEtcdReachableSince(arrival_time))
-    return false;
-  return HasHealthyMemberSince(arrival_time);
+  const bool needs_peer = state_file_.WasQuorumModeSince(arrival_time) && !IsEtcdReachableSince(arrival_time);
+  return CountHealthyMembersSince(arrival_time) >= (needs_peer ? 2 : 1);
 }
 
 void SimulatedAttachment::RecordAcknowledgedWrite(MonotonicTime arrival_time) {

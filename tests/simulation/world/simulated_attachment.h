@@ -23,7 +23,7 @@ class SimulatedAttachment final : private AttachmentHandler {
   void RecordRemoval(uint64_t sequence) { removal_sequence_ = std::max(removal_sequence_, sequence); }
 
   // True if, from `arrival_time` until now, this host has run and owned the volume, and one replica has been
-  // in sync and healthy. A request must then succeed within 2 s.
+  // in sync and healthy. Quorum mode needs a second one, or etcd. A request must then succeed within 2 s.
   bool IsServiceOwed(MonotonicTime arrival_time) const;
   void RecordAcknowledgedWrite(MonotonicTime arrival_time);
 
@@ -37,7 +37,7 @@ class SimulatedAttachment final : private AttachmentHandler {
 
   // Returns since when the replica has been healthy and reachable from this host, or MonotonicTime::max().
   bool IsEtcdReachableSince(MonotonicTime time) const;
-  bool HasHealthyMemberSince(MonotonicTime time) const;
+  int CountHealthyMembersSince(MonotonicTime time) const;
   MonotonicTime GetRecoveryTime(ReplicaId replica_id) const;
   void CheckEjection(const MirrorEvent& event);
 

@@ -125,6 +125,7 @@ void SimulatedHost::SendHeartbeat() {
   heartbeat.mutable_registration()->set_name(name());
   heartbeat.mutable_registration()->set_supports_replica_count(true);
   heartbeat.mutable_registration()->set_supports_snapshots(true);
+  heartbeat.mutable_registration()->set_supports_quorum(true);
   heartbeat.mutable_registration()->set_control_address(GetAddress());
   *heartbeat.mutable_etcd_position() = etcd_position_;
   *heartbeat.mutable_status() = GetStatus();

@@ -4,9 +4,11 @@
 
 #include "base/coverage.h"
 #include "controller/operations/attachment_operations.h"
+#include "controller/operations/fencing_operations.h"
 #include "controller/operations/node_operations.h"
 #include "controller/operations/replica_count_operations.h"
 #include "controller/operations/restore_operations.h"
+#include "policy/fencing.h"
 #include "policy/restore_progress.h"
 #include "protocol/messages.h"
 #include "protocol/replica_label.h"
@@ -70,6 +72,14 @@ void SimulatedOperator::SetReplicaCount(VolumeId volume_id, int replica_count) {
   request.set_replica_count(replica_count);
   request.set_request_id(world_.scheduler().random().DrawBits());
   world_.controller().StartAdminCall(ChangeReplicaCount, request);
+}
+
+void SimulatedOperator::SetFencingMode(VolumeId volume_id, bool is_quorum) {
+  pb::admin::SetVolumeFencingRequest request;
+  request.set_name(world_.GetVolumeRecord(volume_id).layout().name());
+  request.set_fencing(FormatFencingMode(is_quorum));
+  request.set_request_id(world_.scheduler().random().DrawBits());
+  world_.controller().StartAdminCall(SetVolumeFencing, request);
 }
 
 void SimulatedOperator::DrainServer(const std::string& server, bool is_cancellation) {

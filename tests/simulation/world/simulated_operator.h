@@ -17,6 +17,7 @@ class SimulatedOperator {
   void DetachVolume(VolumeId volume_id, bool is_forced) { DetachHost(volume_id, /*host=*/"", is_forced); }
   // Has no effect without a standby.
   void DetachStandby(VolumeId volume_id);
+  void SetFencingMode(VolumeId volume_id, bool is_quorum);
   void SetReplicaCount(VolumeId volume_id, int replica_count);
   void DrainServer(const std::string& server, bool is_cancellation);
   void DeclareServerLost(const std::string& server, bool allows_data_loss);

@@ -20,6 +20,8 @@ std::optional<pb::MirrorState> SimulatedStateFile::LoadState() {
 }
 
 void SimulatedStateFile::StoreState(const pb::MirrorState& state) {
+  if (content_.mirror_state().record().quorum_generation() != 0)
+    quorum_end_time_ = world_->scheduler().GetTime();
   *content_.mutable_mirror_state() = state;
   content_.clear_detach_record();
   const pb::MembershipRecord& record = state.record();

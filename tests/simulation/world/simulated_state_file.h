@@ -44,12 +44,17 @@ class SimulatedStateFile final : public AttachmentStateFile {
 
   // When each replica of the committed set entered it. Empty until the attach has committed its record.
   const std::map<ReplicaId, MonotonicTime>& join_times() const { return join_times_; }
+  // True if the stored record has had quorum mode at any time since `time`.
+  bool WasQuorumModeSince(MonotonicTime time) const {
+    return content_.mirror_state().record().quorum_generation() != 0 || quorum_end_time_ >= time;
+  }
 
  private:
   World* world_;
   pb::StoredAttachment content_;
   std::array<std::pair<ReplicaId, WriteMark>, kMaxReplicaCount> marks_{};
   std::map<ReplicaId, MonotonicTime> join_times_;
+  MonotonicTime quorum_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace sidewinder

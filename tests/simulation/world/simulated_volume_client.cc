@@ -18,6 +18,7 @@ void SimulatedVolumeClient::AcquireVolume(uint64_t session_id, uint64_t expected
                                           ResultCallback<pb::Grant> callback) {
   pb::AcquireVolumeRequest request;
   request.set_session_id(session_id);
+  request.set_supports_quorum(true);
   request.set_expected_generation(expected_generation);
   ResultCallback<pb::Grant> store_grant =
       scope_.Bind([this, callback = std::move(callback)](absl::StatusOr<pb::Grant> grant) mutable {

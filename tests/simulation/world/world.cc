@@ -7,6 +7,7 @@
 #include "base/status_macros.h"
 #include "controller/operations/volume_creation.h"
 #include "mirror/io/write_path.h"
+#include "policy/fencing.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/clone_source.h"
 #include "tests/simulation/world/trace.h"
@@ -121,6 +122,7 @@ pb::VolumeLayout World::MakeInitialLayout(VolumeId volume_id) {
     server_indexes.push_back(volume_id + 1);
   if (config_.has_common_server) server_indexes = {0, 1 + (volume_id - 1) % (servers_.size() - 1)};
   SetReplicaCount(layout, server_indexes.size());
+  layout.set_is_quorum_requested(std::cmp_less_equal(volume_id, config_.quorum_volume_count));
   for (const uint64_t server_index : server_indexes) {
     const SimulatedServer& server = servers_[server_index % servers_.size()];
     pb::ReplicaLocation& replica = *layout.add_replicas();
@@ -149,6 +151,7 @@ bool World::IsSettled(VolumeId volume_id) {
   if (owner == nullptr || guest(volume_id).attachments() != std::vector{owner} ||
       volume.transition() != pb::VolumeRecord::NONE || volume.layout().replicas_size() != replica_count ||
       HasRetiringReplica(volume) || !controller_.IsVerified(volume) ||
+      IsQuorumEffective(volume) != volume.layout().is_quorum_requested() ||
       volume.membership().in_sync_replica_ids_size() != replica_count) {
     return false;
   }

@@ -20,6 +20,7 @@ struct WorldConfig {
   int controller_count = 1;
   int volume_count = 1;
   int three_replica_volume_count = 0;  // The first volumes start with three replicas.
+  int quorum_volume_count = 0;         // The first volumes start in quorum mode.
   bool has_common_server = false;      // server0 holds one replica of each volume, and the others take turns.
   // If not 0, each volume is a clone of written data, on at most this many replicas. The others are rebuilt.
   int cloned_replica_count = 0;

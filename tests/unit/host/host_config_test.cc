@@ -17,10 +17,8 @@ absl::StatusOr<HostConfig> LoadWithKeys(const std::string& keys) {
 }
 
 TEST(HostConfigTest, ReadsMirrorKeysAndKeepsDefaults) {
-  const HostConfig config =
-      LoadWithKeys("[mirror]\nstall_timeout = '700ms'\nejection_witness = 'etcd'").value();
+  const HostConfig config = LoadWithKeys("[mirror]\nstall_timeout = '700ms'").value();
   EXPECT_EQ(config.mirror.stall_timeout, 700ms);
-  EXPECT_EQ(config.mirror.ejection_witness, EjectionWitness::kEtcd);
   EXPECT_EQ(config.mirror.request_deadline, MirrorConfig().request_deadline);
 }
 
@@ -29,7 +27,7 @@ TEST(HostConfigTest, ErrorNamesInvalidKey) {
       {"data_threads = 0", "data_threads"},
       {"mirror.stall_timout = '1s'", "stall_timout"},
       {"mirror.stall_timeout = '5s'", "stall_timeout"},
-      {"mirror.ejection_witness = 'none'", "ejection_witness"},
+      {"mirror.ejection_witness = 'etcd'", "ejection_witness"},
       {"socket_group = 'no-such-group'", "socket_group"},
       {"socket_directory = '/" + std::string(kMaxSocketDirectoryLength, 'x') + "'", "socket_directory"},
   };

@@ -234,20 +234,5 @@ TEST_F(EjectionTest, IdleVolumeEjectsOnlyAfterTheUnavailableTimeout) {
   EXPECT_THAT(ListEjections(), ElementsAre(StartsWith("server1")));
 }
 
-class EtcdWitnessTest : public Scenario {
- protected:
-  EtcdWitnessTest() : Scenario({.mirror = {.ejection_witness = EjectionWitness::kEtcd}}) {}
-};
-
-TEST_F(EtcdWitnessTest, EjectionWaitsForEtcd) {
-  world_.controller().Crash();
-  server1_.SetFault(FreezeFault{});
-  const Request write = StartWrite();
-  EXPECT_TRUE(KeepsWaiting(write));
-  world_.controller().Start();
-  FinishRequest(write);
-  EXPECT_EQ(world_.GetVolumeRecord(kVolumeId).membership().in_sync_replica_ids_size(), 1);
-}
-
 }  // namespace
 }  // namespace sidewinder

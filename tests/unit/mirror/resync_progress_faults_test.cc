@@ -11,7 +11,7 @@ WorldConfig MakeProgressFaultConfig(uint64_t seed) {
                      .disk_bytes_per_second = 5 * kMiB,
                      .checks_timing = false};
   config.mirror.resync_checkpoint_interval = std::array<Duration, 3>{2ms, 30ms, 250ms}[seed % 3];
-  if (seed % 7 == 0) config.mirror.ejection_witness = EjectionWitness::kEtcd;
+  if (seed % 7 == 0) config.quorum_volume_count = 1;
   if (seed % 5 == 0) config.network.max_latency = 20ms;
   return config;
 }

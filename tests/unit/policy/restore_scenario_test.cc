@@ -662,12 +662,12 @@ TEST_F(RestoreScenarioTest, PredecessorIsRenamedInTheTransactionThatStoresItsSuc
   EXPECT_TRUE(world_.controller().etcd().entries.contains(MakeVolumeKey("data-00000000000000ab")));
 }
 
-class WitnessRestoreTest : public Scenario {
+class QuorumRestoreTest : public Scenario {
  protected:
-  WitnessRestoreTest() : Scenario({.mirror = {.ejection_witness = EjectionWitness::kEtcd}}) {}
+  QuorumRestoreTest() : Scenario({.quorum_volume_count = 1}) {}
 };
 
-TEST_F(WitnessRestoreTest, ReportIsRepeatedIfTheRestoreOvertakesItsAcknowledgement) {
+TEST_F(QuorumRestoreTest, ReportIsRepeatedIfTheRestoreOvertakesItsAcknowledgement) {
   Write();
   server1_.Crash();
   RestartHost();

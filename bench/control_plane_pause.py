@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Longest guest wait when a server freezes together with a part of the control plane.
 
-Compare the default with --set host.mirror.ejection_witness=etcd.
+Compare the default with --set controller.default_fencing=quorum.
 """
 
 import argparse
@@ -48,4 +48,4 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
 
 
 if __name__ == "__main__":
-    run_benchmark(create_argument_parser("ejection_witness", __doc__).parse_args()).print_and_exit()
+    run_benchmark(create_argument_parser("control_plane_pause", __doc__).parse_args()).print_and_exit()

@@ -1,0 +1,57 @@
+# Quorum mode
+
+## Problem
+
+A takeover had to fence every replica that etcd lists as in sync, because the old host may have ejected the others on its own. So after the loss of a rack, or a site's power loss with one dead server,
+volumes waited for `declare-lost --allow-data-loss`. `mirror.ejection_witness = "etcd"` made that declaration safe for writes. But it was a setting of the host, which the next owner could not see, it
+still needed the operator, and a cut-off host kept returning old data.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Make it the default | Impossible beside the 2 s without a control plane. If a host and one server are cut off, either they continue or a takeover does. |
+| A read lease | Pausing a VM can stop its clock, and the model then finds a stale read (`ReadUsesEarlierReply`). Confirming reads only after a silence is a lease too. |
+| "etcd or a voter" for every volume | Not modeled. Every read would pay, and the voter must survive a power loss, so it needs a disk, write marks, placement and restore logic. A third replica gives the same availability with what exists. |
+| A mode per volume, in which one replica alone needs etcd's consent, and each read a second reply | Chosen. [docs/quorum.md](../docs/quorum.md#how-it-works) has the rules. |
+
+## Changes to the design, and what the model said
+
+The model came first. It calls the shipped `DecideAttach` and `IsOwnershipConfirmed`. The default run takes 3 s, and the largest configuration has 17 million states.
+
+| Change | Reason | Result |
+| --- | --- | --- |
+| A clean grant sets the requested mode | Otherwise a new volume has the default mode for its first milliseconds, and a detached one cannot switch. | Safe. For any other grant it is a stale read. |
+| A rejoin replaces a running switch | A read-only last copy never stores the switch's record, and would block its own replacement. | Safe. |
+| A report carries the id of the volume's last verification, from the layout | The design had the cluster's restore id, returned in a refusal. The layout already reaches the owner, and a volume can be verified twice in one restore. | The same rule. |
+| Only reports with the mode need that id | To leave default volumes unchanged. | **Wrong.** A stale read in 24 steps. |
+
+The last counterexample has no quorum mode in it, so it was a bug of the default mode too. A host reports the set {A}, B rejoins, etcd is restored, and a delayed copy of that report arrives. A takeover then
+fences only A, while the old host still reads from B. No simulator seed had found it. Now every report carries the id, and the variant is a planted bug.
+
+The model lets a skipped replica join the attach's record if it opens late. The product does not: the checks for a disk that lacks the last writes run only on replicas that were fenced before the decision. So it counts as unverifiable, and is resynced.
+
+One existing behaviour had to go. After a restore of etcd, an owner that was still opening could vouch for its volume, so that its ejection reached etcd. A takeover may have skipped exactly the replica that it has, so it now waits for the other server.
+
+## Confirming reads
+
+Any reply on an open stream is a confirmation, since a server closes the stream when it is fenced. So the data counts as one, and reads of one loop iteration share the second request.
+
+| Connection for that request | For | Against |
+| --- | --- | --- |
+| Stream | It shares a send with the volume's data. | It can wait behind 64 MiB of writes, so its absence proves nothing. |
+| Control | No queue, so silence can eject with the usual timeout. | One more system call on each side. |
+| Stream, and control after 25 to 50 ms | Both. The same step asks the third replica if the second is silent. | The server must check the stream's id, so it needs 3.0.0. Chosen. |
+
+The ejection does not use the rules of a blocked write. Those take an idle disk whose server answers polls for a stalled one after 500 ms, and a confirmation needs no disk.
+
+## Other features
+
+| Feature | Why it needs no change |
+| --- | --- |
+| Resync of the skipped replica | The old host's unacknowledged writes are in that replica's own intent bitmap, which a resync compares. The old host clears it only for acknowledged writes. |
+| `RecentWriteMerger` | It merges only the fenced replicas. With one left, a write that its disk has lost is the limit that the guarantees list. |
+| Moves | A joining replica does not count as one of the two confirmations (`JoiningReplicaCountsAsInSync`), but a read waits for it while only one is in sync. |
+| Standbys | A forwarded read goes through the owner's mirror, and so is confirmed. A handover is a clean grant. |
+| Snapshots | A cut is confirmed only after every earlier write is acknowledged, and the controller accepts it only from the current generation. |
+| `server ok-to-stop` | It still refuses while a volume's host is down and not yet suspended. That host may be running without the control plane, and would then wait for etcd. |
