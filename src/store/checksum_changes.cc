@@ -73,6 +73,8 @@ void ChecksumChanges::StoreEntries(uint64_t first_block, size_t block_count,
     entry_capacity_ -= group.entries.capacity();
     for (uint64_t block = blocks.offset; block < blocks.end(); ++block) {
       const BlockEntry entry = entries[entries.size() == 1 ? 0 : block - first_block];
+      if (context_.codec.marker_codec().DecodeMarkerEntry(entry))
+        group.marker_page_mask |= GetRangeMask({block, 1}, kBlocksPerBlockPage);
       if (is_loading_) {
         group.loaded_entries.emplace_back(block % kBlocksPerSweepGroup, entry);
       } else {
@@ -264,6 +266,12 @@ bool ChecksumChanges::MayHaveChanges(uint64_t page_index) const {
   const auto group = groups_.find(page_index / kPagesPerSweepGroup);
   return group != groups_.end() && ((group->second.page_mask >> page_index % kPagesPerSweepGroup & 1) != 0 ||
                                     !group->second.visited_entries.empty());
+}
+
+bool ChecksumChanges::MayHaveMarkers(uint64_t page_index) const {
+  const auto group = groups_.find(page_index / kPagesPerSweepGroup);
+  return group != groups_.end() &&
+         (group->second.marker_page_mask >> page_index % kPagesPerSweepGroup & 1) != 0;
 }
 
 }  // namespace sidewinder

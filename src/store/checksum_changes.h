@@ -82,7 +82,8 @@ class ChecksumChanges {
     return changed_page_count_;
   }  // Block pages, except those being visited.
   bool MayHaveChanges(uint64_t page_index) const;
-  uint64_t GetFirstCursor() const;  // The log has no needed run before it.
+  bool MayHaveMarkers(uint64_t page_index) const;  // Among the changes.
+  uint64_t GetFirstCursor() const;                 // The log has no needed run before it.
   bool HasGroup(uint64_t group_index) const { return groups_.contains(group_index); }
 
   // The groups that are not being visited, as pairs of a deadline and a group index.
@@ -107,8 +108,9 @@ class ChecksumChanges {
     Entries visited_entries;  // The older ones, which the sweep is writing to their pages.
     // Replaces `entries` during a mount, since hash tables fill several times faster one after another.
     std::vector<std::pair<uint16_t, BlockEntry>> loaded_entries;
-    uint64_t page_mask = 0;     // Of `entries`.
-    uint64_t first_cursor = 0;  // The log has no needed run of the group before it.
+    uint64_t page_mask = 0;         // Of `entries`.
+    uint64_t marker_page_mask = 0;  // Covers the markers in `entries` and `visited_entries`.
+    uint64_t first_cursor = 0;      // The log has no needed run of the group before it.
     uint64_t deadline = 0;
   };
 

@@ -103,16 +103,19 @@ void ChecksumTable::KeepBaseChecksums(uint64_t offset, std::span<const uint8_t> 
   changes_.LogOverride(block);
 }
 
-BlockEntry ChecksumTable::FindEntry(uint64_t block) const {
+// Most blocks have no marker, which needs no lookup among the changes.
+std::optional<BlockMarker> ChecksumTable::FindMarker(uint64_t block) const {
+  const std::optional<BlockMarker> page_marker = marker_codec().DecodeMarkerEntry(pages_.FindEntry(block));
+  if (!page_marker && !changes_.MayHaveMarkers(block / kBlocksPerBlockPage)) return std::nullopt;
   const BlockEntry entry = changes_.FindEntry(block);
-  return entry.IsKnown() ? entry : pages_.FindEntry(block);
+  return entry.IsKnown() ? marker_codec().DecodeMarkerEntry(entry) : page_marker;
 }
 
 BlockChecksums ChecksumTable::GetKnownChecksums(uint64_t offset) const {
   const uint64_t block = context_.GetBlockIndex(offset);
   const SectorOverride* sector_override = changes_.FindOverride(block);
   BlockChecksums checksums = sector_override == nullptr ? BlockChecksums{} : sector_override->checksums;
-  if (const std::optional<BlockMarker> marker = marker_codec().DecodeMarkerEntry(FindEntry(block)))
+  if (const std::optional<BlockMarker> marker = FindMarker(block))
     FillUnknownChecksums(checksums, marker_codec().EncodeMarker(*marker));
   return checksums;
 }

@@ -92,7 +92,7 @@ class ChecksumTable {
 
  private:
   ByteRange GetBlockIndexes(ByteRange range) const;
-  BlockEntry FindEntry(uint64_t block) const;
+  std::optional<BlockMarker> FindMarker(uint64_t block) const;  // Whatever the block's override is.
   BlockChecksums GetBaseChecksums(uint64_t block, const SectorOverride& sector_override,
                                   const BlockChecksums& checksums) const;
   // Returns what each sector of `block` must have, given that its `data` has `data_checksums`.

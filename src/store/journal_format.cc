@@ -164,8 +164,9 @@ void JournalRecord::AddIntentRange(ByteRange intent_range) {
 
 Buffer PadToBlocks(Buffer data, ByteRange range) {
   if (range.IsAligned(kBlockSize) && reinterpret_cast<uintptr_t>(data.data()) % kBlockSize == 0) return data;
-  Buffer blocks = Buffer::AllocateZeroed(AlignOutward(range, kBlockSize).length);
-  std::copy_n(data.data(), data.size(), blocks.data() + range.offset % kBlockSize);
+  Buffer blocks = Buffer::Allocate(AlignOutward(range, kBlockSize).length);
+  uint8_t* const data_start = std::fill_n(blocks.data(), range.offset % kBlockSize, 0);
+  std::fill(std::copy_n(data.data(), data.size(), data_start), blocks.data() + blocks.size(), 0);
   return blocks;
 }
 

@@ -53,11 +53,11 @@ void SplitBlocks::WriteSectors(ByteRange range, const Buffer& blocks,
   const ByteRange whole_blocks = AlignInward(range, kBlockSize);
   uint64_t split_mask = 0;
   ForEachRemainder(range, whole_blocks, [&](ByteRange part) {
-    if (!extents_.IsOffsetChecksummed(part.offset)) return EraseSplitBlocks(AlignOutward(part, kBlockSize));
+    if (!extents_.IsOffsetChecksummed(part.offset)) return blocks_.EraseRange(AlignOutward(part, kBlockSize));
     if (SplitBlockForWrite(part, select_checksums(part))) split_mask |= GetRangeMask(part, kBlockSize);
   });
   if (whole_blocks.length > 0 && area_.IsAllocated()) {
-    EraseSplitBlocks(whole_blocks);
+    blocks_.EraseRange(whole_blocks);
     table_.SetChecksums(whole_blocks.offset, select_checksums(whole_blocks));
   }
   cache_.InsertData(range, blocks, split_mask);
@@ -102,7 +102,7 @@ void SplitBlocks::AddChecksums(ByteRange range, std::span<const SectorChecksum> 
 }
 
 void SplitBlocks::DiscardRange(ByteRange range) {
-  EraseSplitBlocks(range);
+  blocks_.EraseRange(range);
   cache_.DiscardRange(range);
   // A later write may split these blocks again, and inherit other data.
   for (auto position = inheriting_completions_.lower_bound(AlignDown(range.offset, kBlockGroupSize));
@@ -121,8 +121,8 @@ BlockChecksums SplitBlocks::ComputeCachedChecksums(uint64_t offset) const {
 
 bool SplitBlocks::SplitBlockForWrite(ByteRange range, std::span<const SectorChecksum> checksums) {
   const uint64_t offset = AlignDown(range.offset, kBlockSize);
-  const auto [position, is_new] = blocks_.try_emplace(offset);
-  SplitBlock& block = position->second;
+  const auto [value, is_new] = blocks_.FindOrCreateValue(offset);
+  SplitBlock& block = *value;
   if (is_new) block.checksums = ComputeCachedChecksums(offset);
   std::ranges::copy(checksums, block.checksums.begin() + GetIndexInBlock(range.offset));
   block.written_sectors |= GetRangeMask({range.offset - offset, range.length}, kSectorSize);
@@ -130,19 +130,13 @@ bool SplitBlocks::SplitBlockForWrite(ByteRange range, std::span<const SectorChec
   // No checkpoint has retired any of these writes, so replay restores the block as it does a whole write.
   CountRareBranch("store.split_block_overwritten");
   table_.SetChecksums(offset, block.checksums);
-  blocks_.erase(position);
+  blocks_.EraseRange({offset, kBlockSize});
   return false;
 }
 
-void SplitBlocks::EraseSplitBlocks(ByteRange range) {
-  auto position = blocks_.lower_bound(range.offset);
-  while (position != blocks_.end() && position->first < range.end()) position = blocks_.erase(position);
-}
-
 ListedBlock SplitBlocks::GetListEntry(uint64_t offset) const {
-  const auto position = blocks_.find(offset);
-  const SplitBlock block =
-      position == blocks_.end() ? SplitBlock{ComputeCachedChecksums(offset)} : position->second;
+  const SplitBlock* split_block = blocks_.FindValue(offset);
+  const SplitBlock block = split_block == nullptr ? SplitBlock{ComputeCachedChecksums(offset)} : *split_block;
   ListedBlock entry{offset, block.checksums, block.checksums};
   ForEachSector(block.marked_sectors, [&](size_t index) {
     entry.initial_checksums[index] = table_.marker_codec().EncodeMarker(block.marker)[index];
@@ -160,10 +154,9 @@ SplitBlockList SplitBlocks::ListHeldBlocks(size_t max_block_count) const {
     unlisted_count -= is_required;
     list.blocks.push_back(GetListEntry(offset));
   };
-  for (auto position = blocks_.begin(); position != blocks_.end() && list.blocks.size() < max_block_count;) {
-    const uint64_t group_offset = AlignDown(position->first, kBlockGroupSize);
+  for (const uint64_t group_offset : blocks_.ListGroupOffsets()) {
+    if (list.blocks.size() >= max_block_count) break;
     cache_.ForEachHeldBlock(group_offset, add_block);
-    position = blocks_.lower_bound(group_offset + kBlockGroupSize);
   }
   list.is_complete = unlisted_count == 0;
   return list;
@@ -172,19 +165,21 @@ SplitBlockList SplitBlocks::ListHeldBlocks(size_t max_block_count) const {
 // The sweep may store these checksums before the data is durable. Until then the list overrides them.
 void SplitBlocks::HandleSplitWrite(ByteRange range) {
   SectorChecksums checksums;
-  for (auto position = blocks_.find(range.offset); checksums.size() * kSectorSize < range.length;
-       position = blocks_.erase(position))
-    checksums.insert(checksums.end(), position->second.checksums.begin(), position->second.checksums.end());
+  blocks_.ForEachValue(range, [&](uint64_t, const SplitBlock& block) {
+    checksums.insert(checksums.end(), block.checksums.begin(), block.checksums.end());
+  });
+  SW_CHECK(checksums.size() * kSectorSize == range.length);
+  blocks_.EraseRange(range);
   table_.SetChecksums(range.offset, checksums);
 }
 
 bool SplitBlocks::CompleteMarkedBlock(uint64_t offset) {
   const std::optional<BlockMarker> marker = FindKnownMarker(offset);
-  const auto position = marker ? blocks_.find(offset) : blocks_.end();
-  if (position == blocks_.end() ||
+  SplitBlock* split_block = marker ? blocks_.FindValue(offset) : nullptr;
+  if (split_block == nullptr ||
       (marker == BlockMarker::kInherit && parent_reader_->HasInheritedData({offset, kBlockSize})))
     return false;
-  SplitBlock& block = position->second;
+  SplitBlock& block = *split_block;
   block.marked_sectors = kAllSectors;
   block.marker = *marker;
   const Buffer data = Buffer::Allocate(kBlockSize);
@@ -218,10 +213,9 @@ void SplitBlocks::ReportCompletedSectors(uint64_t offset, SectorMask sectors, co
 }
 
 void SplitBlocks::KeepReplayedChecksums(ByteRange range, std::span<const SectorChecksum> checksums) {
-  for (auto block = blocks_.lower_bound(range.offset); block != blocks_.end() && block->first < range.end();
-       ++block)
-    table_.ExpandEntry(block->first,
-                       checksums.subspan((block->first - range.offset) / kSectorSize, kSectorsPerBlock));
+  blocks_.ForEachValue(range, [&](uint64_t offset, const SplitBlock&) {
+    table_.ExpandEntry(offset, checksums.subspan((offset - range.offset) / kSectorSize, kSectorsPerBlock));
+  });
 }
 
 void SplitBlocks::CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) {
@@ -235,7 +229,7 @@ void SplitBlocks::CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished
     NeedsInheritedData(*completion) ? ReadInheritedData(completion) : FinishCompletion(*completion);
   };
   const auto is_marked = [this](uint64_t offset) {
-    return blocks_.contains(offset) && FindKnownMarker(offset);
+    return blocks_.FindValue(offset) != nullptr && FindKnownMarker(offset);
   };
   if (std::ranges::all_of(completion->offsets, is_marked)) {
     completion->stored_blocks = Buffer::AllocateZeroed(range.length);
@@ -246,7 +240,7 @@ void SplitBlocks::CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished
       finish_read();
     });
   }
-  completion->has_pinned_checksums = blocks_.lower_bound(range.offset) != blocks_.lower_bound(range.end());
+  blocks_.ForEachValue(range, [&](uint64_t, const SplitBlock&) { completion->has_pinned_checksums = true; });
   if (completion->has_pinned_checksums) {
     table_.PinRange(range, /*reloads_pages=*/false, [&](uint64_t page_index) {
       ++completion->pending_read_count;
@@ -301,7 +295,7 @@ void SplitBlocks::FinishCompletion(Completion& completion) {
   bool has_succeeded = true;
   for (const uint64_t offset : completion.offsets) {
     // If the block was split only during the read, write-back starts another completion.
-    if (!completion.has_pinned_checksums && blocks_.contains(offset)) continue;
+    if (!completion.has_pinned_checksums && blocks_.FindValue(offset) != nullptr) continue;
     const Buffer stored_block = completion.stored_blocks.Slice(offset - completion.range.offset, kBlockSize);
     const Buffer& inherited = completion.inherited_blocks;
     has_succeeded &= CompleteBlock(
@@ -322,9 +316,9 @@ bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block, con
   const SectorMask missing_sectors = cache_.GetMissingSectors(offset);
   if (missing_sectors == 0) return true;  // A later write or discard has covered the block.
   const bool is_unreadable = device_.poison().CountUnreadableSectors(stored_block.span()) == kSectorsPerBlock;
-  const auto position = blocks_.find(offset);
-  const bool is_split = position != blocks_.end();
-  SplitBlock block = is_split ? position->second : SplitBlock{};
+  SplitBlock* split_block = blocks_.FindValue(offset);
+  const bool is_split = split_block != nullptr;
+  SplitBlock block = is_split ? *split_block : SplitBlock{};
   SectorMask unverified_sectors =
       is_split ? VerifySectors(offset, missing_sectors, stored_block, block) : missing_sectors;
   unverified_sectors |= RejectUnreadableInheritance(missing_sectors, inherited_block, block);
@@ -338,7 +332,7 @@ bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block, con
   }
   ResolveMarker(missing_sectors, stored_block, inherited_block, block);
   ReportCompletedSectors(offset, missing_sectors & ~unverified_sectors, stored_block);
-  if (is_split) position->second = block;
+  if (is_split) *split_block = block;
   cache_.CompleteBlock(offset, stored_block, unverified_sectors);
   return true;
 }

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "absl/container/btree_map.h"
 #include "store/checksum_table.h"
+#include "store/sparse_block_map.h"
 
 namespace sidewinder {
 
@@ -96,7 +96,6 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   BlockChecksums ComputeCachedChecksums(uint64_t offset) const;
   // Returns false if the write ends the split.
   bool SplitBlockForWrite(ByteRange range, std::span<const SectorChecksum> checksums);
-  void EraseSplitBlocks(ByteRange range);
 
   void CompleteBlocks(std::vector<uint64_t> offsets, Task on_finished) override;
   void HandleSplitWrite(ByteRange range) override;
@@ -130,8 +129,8 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   const ExtentMap& extents_;
   ResolutionHandler on_resolved_ = [](ByteRange, const uint8_t*) {};
   ParentReader* parent_reader_ = nullptr;
-  std::multimap<uint64_t, Completion*> inheriting_completions_;    // Reading from a parent. By block group.
-  absl::btree_map<uint64_t, SplitBlock> blocks_;                   // By offset.
+  std::multimap<uint64_t, Completion*> inheriting_completions_;  // Reading from a parent. By block group.
+  SparseBlockMap<SplitBlock> blocks_;
   absl::flat_hash_map<uint64_t, std::vector<Task>> page_waiters_;  // By the index of a page being loaded.
 };
 

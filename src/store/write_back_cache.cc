@@ -102,9 +102,9 @@ void WriteBackCache::InsertData(ByteRange range, const Buffer& blocks, uint64_t 
     group.runs.StoreSectors(range, blocks);
     group.dirty_mask |= GetBlockMask(range);
     group.split_mask = (group.split_mask & ~GetBlockMask(range)) | split_mask;
-    if (group.unverified_sectors.none()) return;
+    if (!group.unverified_sectors) return;
     for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize)
-      group.unverified_sectors[GetSectorIndex(offset)] = false;
+      group.unverified_sectors->reset(GetSectorIndex(offset));
   });
 }
 
@@ -126,10 +126,12 @@ void WriteBackCache::ForEachCachedRange(ByteRange range,
     if (group == groups_.end()) return;
     group->second.runs.ForEachRun(part, [&](const CachedRun& run) {
       const auto& unverified_sectors = group->second.unverified_sectors;
-      if (!run.IsPartial() && unverified_sectors.none()) return visit(run.range(), run.data.data());
+      if (!run.IsPartial() && (!unverified_sectors || unverified_sectors->none()))
+        return visit(run.range(), run.data.data());
       for (uint64_t position = 0; position < run.data.size(); position += kSectorSize) {
         const bool is_cached = (run.sector_mask >> (position % kBlockSize / kSectorSize) & 1) != 0;
-        if (is_cached && !unverified_sectors[GetSectorIndex(run.offset + position)])
+        if (is_cached &&
+            !(unverified_sectors && unverified_sectors->test(GetSectorIndex(run.offset + position))))
           visit({run.offset + position, kSectorSize}, run.data.data() + position);
       }
     });
@@ -293,9 +295,10 @@ SectorMask WriteBackCache::GetMissingSectors(uint64_t offset) const {
 void WriteBackCache::CompleteBlock(uint64_t offset, const Buffer& block, SectorMask unverified_sectors) {
   UpdateGroup(offset, [&](Group& group) {
     group.runs.CompleteBlock(offset, block);
-    if (unverified_sectors == 0 && group.unverified_sectors.none()) return;
+    if (unverified_sectors == 0 && !group.unverified_sectors) return;
+    if (!group.unverified_sectors) group.unverified_sectors = std::make_unique<SectorSet>();
     for (size_t index = 0; index < kSectorsPerBlock; ++index)
-      group.unverified_sectors[GetSectorIndex(offset) + index] = (unverified_sectors >> index & 1) != 0;
+      group.unverified_sectors->set(GetSectorIndex(offset) + index, (unverified_sectors >> index & 1) != 0);
   });
 }
 

@@ -126,6 +126,7 @@ class WriteBackCache {
   void RetryUnreadableBlocks();
 
  private:
+  using SectorSet = std::bitset<kBlockGroupSize / kSectorSize>;
   // Each mask has one bit per block.
   struct Group {
     uint64_t GetUsedMask() const { return runs.cached_mask() | busy_mask | locked_mask; }
@@ -150,8 +151,7 @@ class WriteBackCache {
     uint64_t flushing_mask = 0;  // Written before the flush in flight started.
     uint32_t queue_entry_count = 0;
     CachedRuns runs;
-    // See CompleteBlock.
-    std::bitset<kBlockGroupSize / kSectorSize> unverified_sectors;
+    std::unique_ptr<SectorSet> unverified_sectors;  // See CompleteBlock. Rare.
   };
   // One pass over a group in ascending order, so that a hot group cannot stay at the front of the queue.
   struct QueueEntry {
