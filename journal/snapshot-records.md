@@ -1,9 +1,7 @@
 # Snapshot records
 
 How the controller records snapshots, learns where their copies are, and keeps them through moves, rebuilds and a
-restore of etcd. The calls and commands exist only in the test program `sidewinder-snapshot-preview`, because no
-independent test has checked the contents of snapshots under faults yet. The policy below also runs in the shipped
-controller, where no volume has a snapshot.
+restore of etcd. Until independent tests had checked them under faults, the calls and commands existed only in a test program.
 
 ## Where the records live
 
@@ -102,3 +100,17 @@ or not; a clone of 100 GiB took 0.15–0.16 s with its attach and first read; 20
   And a read-only disk could not delete a copy, which counted as a listing that was not current.
 - **One lost call failed a creation.** The call to the owner had the whole 20 s of the request, so a host's restart
   failed it: 8 of 60 seeds. With 3 s per call, and the owner answering a repeated request with the same cut, 0 of 600.
+
+## What an independent model tester found
+
+On real processes. Bad input, concurrent requests for one name, 250 snapshots through a move, a chain of 256 clones, `declare-lost`, drains, and 970 random
+commands with killed controllers and servers, freezes and restores of etcd all held.
+
+- **Concurrent snapshots filled a disk at `overcommit_ratio=1`.** Nine requests for nine volumes each passed the check on a report that lacked the other eight, and guests
+  then got `ENOSPC`. The same requests in turn were refused correctly, which was the first experiment and hid it. A reservation in the controller's memory would not cover two
+  controllers. The pending request in etcd is one already, so the check now runs after that is stored, and adds the head of every volume on the disk whose cut is pending or not yet listed.
+  Two requests near the limit can both be refused.
+- **At a ratio of 2, snapshots of all volumes can still fill a disk,** since the 95% rule looks at one volume. A sum over the disk would refuse a nightly snapshot of every volume on any disk
+  over 47% full. The rule stays, and the manual says so.
+- **A scrub reported a clean volume** whose snapshot no replica could read. The controller dropped that part of the reply.
+- **`snapshot revert --wait` reported success** when a later revert had replaced its target. `volume wait` ignored a revert, and a failed one left the health `ok`.

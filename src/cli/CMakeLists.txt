@@ -5,12 +5,6 @@ target_link_libraries(sidewinder PRIVATE
   sidewinder_allocator sidewinder_cli sidewinder_controller sidewinder_host sidewinder_server)
 install(TARGETS sidewinder)
 
-# The same program with snapshots, for tests. It is not installed.
-add_executable(sidewinder-snapshot-preview main.cc)
-target_compile_definitions(sidewinder-snapshot-preview PRIVATE SIDEWINDER_SNAPSHOT_PREVIEW)
-get_target_property(program_libraries sidewinder LINK_LIBRARIES)
-target_link_libraries(sidewinder-snapshot-preview PRIVATE ${program_libraries})
-
 if(NOT SIDEWINDER_SANITIZERS)
   set(completion_file ${CMAKE_CURRENT_BINARY_DIR}/completion.bash)
   add_custom_command(TARGET sidewinder POST_BUILD COMMAND sidewinder completion > ${completion_file})

@@ -62,6 +62,11 @@ Parameter& Parameter::SetRequired() {
   return *this;
 }
 
+Parameter& Parameter::SetRequiredUnless(std::vector<std::string> options) {
+  alternatives = std::move(options);
+  return SetRequired();
+}
+
 Parameter& Parameter::SetRepeated() {
   is_repeated = true;
   return *this;

@@ -20,6 +20,7 @@ struct Parameter {
   std::string default_value;
   std::vector<std::string> choices;
   bool is_required = false;
+  std::vector<std::string> alternatives;  // Any of these options makes a required one optional.
   bool is_repeated = false;
   uint32_t minimum = 0;  // Of an integer. For a size, rate or duration, any other value than 0 rejects zero.
   uint32_t maximum = UINT32_MAX;
@@ -27,6 +28,7 @@ struct Parameter {
   bool IsOption() const { return name.starts_with("--"); }
 
   Parameter& SetRequired();
+  Parameter& SetRequiredUnless(std::vector<std::string> options);
   Parameter& SetRepeated();
   Parameter& SetDefault(std::string value);
   Parameter& SetChoices(std::vector<std::string> values);

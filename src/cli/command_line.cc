@@ -26,10 +26,12 @@ void DefineCommand(const Command& command, CLI::App& parser) {
       continue;
     }
     // CLI11 would report a missing option before the misspelled one, so ReadArguments checks `is_required`.
-    CLI::Option* option = parser.add_option(parameter.name)
-                              ->description(parameter.help)
-                              ->type_name(GetTypeName(parameter) + (parameter.is_required ? " REQUIRED" : ""))
-                              ->default_str(parameter.default_value);
+    CLI::Option* option =
+        parser.add_option(parameter.name)
+            ->description(parameter.help)
+            ->type_name(GetTypeName(parameter) +
+                        (parameter.is_required && parameter.alternatives.empty() ? " REQUIRED" : ""))
+            ->default_str(parameter.default_value);
     if (parameter.is_repeated) option->expected(1, -1)->allow_extra_args(!parameter.IsOption());
   }
   parser.require_subcommand(0, 1);
@@ -41,7 +43,8 @@ void DefineCommand(const Command& command, CLI::App& parser) {
 absl::Status ReadArguments(const Command& command, const CLI::App& parser, Arguments& arguments) {
   for (const Parameter& parameter : command.parameters) {
     const std::vector<std::string>& values = parser.get_option(parameter.name)->results();
-    if (parameter.is_required && values.empty()) {
+    const auto is_given = [&](const std::string& name) { return parser.count(name) > 0; };
+    if (parameter.is_required && values.empty() && std::ranges::none_of(parameter.alternatives, is_given)) {
       return absl::InvalidArgumentError(parameter.name + " is required");
     }
     SW_RETURN_IF_ERROR(arguments.AddValues(parameter, values));

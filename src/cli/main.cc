@@ -23,18 +23,6 @@ const char* malloc_conf = "slab_sizes:4096-16384:24";
 namespace sidewinder {
 namespace {
 
-// Adds the commands and the gRPC service for snapshots and clones. It is off until an independent test has
-// checked their contents under faults; see journal/snapshot-records.md.
-#ifdef SIDEWINDER_SNAPSHOT_PREVIEW
-constexpr bool kHasSnapshots = true;
-#else
-constexpr bool kHasSnapshots = false;
-#endif
-
-absl::Status RunConfiguredController(const std::filesystem::path& config_path) {
-  return RunController(config_path, kHasSnapshots);
-}
-
 Command DefineDaemonCommand(const std::string& name, const std::string& help,
                             absl::Status (*run_daemon)(const std::filesystem::path&),
                             std::vector<Command> subcommands) {
@@ -51,7 +39,7 @@ Command DefineRootCommand() {
     fmt::print("{}", GenerateBashCompletion(DefineRootCommand()));
     return absl::OkStatus();
   };
-  Command root{
+  return {
       .name = "sidewinder",
       .help = "Mirrored network block volumes that keep serving through a stalled server",
       .parameters =
@@ -66,11 +54,12 @@ Command DefineRootCommand() {
           DefineStatusCommand(),
           DefineEventsCommand(),
           DefineVolumeCommand(),
+          DefineSnapshotCommand(),
           DefineDaemonCommand("server", "Manage storage servers, or run one with --config", RunServer,
                               DefineServerSubcommands()),
           DefineDaemonCommand("host", "Manage hosts, or run one with --config", RunHost,
                               DefineHostSubcommands()),
-          DefineDaemonCommand("controller", "Run a controller with --config", RunConfiguredController,
+          DefineDaemonCommand("controller", "Run a controller with --config", RunController,
                               DefineControllerSubcommands()),
           DefineFaultCommand(),
           DefineClusterCommand(),
@@ -78,8 +67,6 @@ Command DefineRootCommand() {
           DefineDemoCommand(),
           {"completion", "Print the Bash completion script", print_completion},
       }};
-  if (kHasSnapshots) AddSnapshotCommands(root);
-  return root;
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ DashboardSource MakeDashboardSource(const FleetView& view, const FleetCache& cac
 
 }  // namespace
 
-absl::Status RunController(const std::filesystem::path& config_path, bool serves_snapshots) {
+absl::Status RunController(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(ControllerConfig config, ReadControllerConfig(config_path));
   SW_ASSIGN_OR_RETURN(const RpcTransport transport, InitializeDaemon(config.node));
   GrpcEtcdClient etcd_client(transport, config.etcd_endpoints);
@@ -76,8 +76,8 @@ absl::Status RunController(const std::filesystem::path& config_path, bool serves
   const auto admin_service = CreateAdminService(controller);
   const auto node_service = CreateNodeService(controller);
   const auto snapshot_service = CreateSnapshotService(controller);
-  std::vector<grpc::Service*> services = {admin_service.get(), node_service.get()};
-  if (serves_snapshots) services.push_back(snapshot_service.get());
+  const std::vector<grpc::Service*> services = {admin_service.get(), node_service.get(),
+                                                snapshot_service.get()};
   std::unique_ptr<HttpServer> metrics_endpoint;
   std::unique_ptr<HttpServer> dashboard;
   std::unique_ptr<RpcServer> server;

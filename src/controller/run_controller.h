@@ -7,6 +7,6 @@
 namespace sidewinder {
 
 // Runs the controller daemon until SIGTERM or SIGINT. It starts without waiting for etcd.
-absl::Status RunController(const std::filesystem::path& config_path, bool serves_snapshots);
+absl::Status RunController(const std::filesystem::path& config_path);
 
 }  // namespace sidewinder

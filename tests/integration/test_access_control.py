@@ -150,15 +150,15 @@ def test_server_that_missed_detach_catches_up(cluster):
 def test_every_method_refuses_other_roles(cluster):
     nodes_by_service = {"admin.AdminService": ["controller0"], "NodeService": ["controller0"],
                         "HostService": ["host0"], "ServerService": ["server0"], "GrantService": ["server0"],
-                        "InstanceService": ["host0", "server0"]}
+                        "InstanceService": ["host0", "server0"], "admin.SnapshotService": ["controller0"]}
     schemas = "".join(path.read_text() for path in REPOSITORY_ROOT.glob("proto/*.proto")
-                      if path.stem not in ("etcd", "snapshot_admin"))  # See test_snapshots.py.
+                      if path.stem != "etcd")
     services = re.findall(r"^service (\w+) \{(.*?)^\}", schemas, re.MULTILINE | re.DOTALL)
     assert len(services) == len(nodes_by_service)
     for service, body in services:
-        service = service.replace("Admin", "admin.Admin")
+        service = service if service in nodes_by_service else f"admin.{service}"
         # NodeService refuses these too, since the empty request does not name them.
-        callers = ["host1", "server1", "controller0" if service == "admin.AdminService" else "admin"]
+        callers = ["host1", "server1", "controller0" if service.startswith("admin.") else "admin"]
         for method in re.findall(r"rpc (\w+)", body):
             codes = {call_method(cluster, caller, node, f"{service}/{method}", {})[0]
                      for caller in callers for node in nodes_by_service[service]}

@@ -4,10 +4,9 @@ import pytest
 
 from audit.checker import audit_record
 from audit.runner import record_local_run
-from harness import BUILD_DIRECTORY, Guest, build_nbd_arguments, build_vhost_user_arguments, connect_nbd
+from harness import Guest, build_nbd_arguments, build_vhost_user_arguments, connect_nbd
 from harness.guest_writer import GuestWriter
 
-EXECUTABLE = BUILD_DIRECTORY / "bin/sidewinder-snapshot-preview"
 BLOCK_SIZE = 4096
 
 
@@ -33,7 +32,7 @@ def count_guest_blocks(cluster, snapshot, max_count):
 
 @pytest.mark.parametrize("interface", ["nbd", "vhost-user"])
 def test_snapshot_of_running_guest_is_a_prefix_of_its_writes(start_cluster, interface):
-    cluster = start_cluster(executable=EXECUTABLE, servers=2, disks_per_server=1)
+    cluster = start_cluster(servers=2, disks_per_server=1)
     cluster.create_volume("vol0", "1G")
     arguments = build_nbd_arguments(cluster.attach_volume("vol0"))
     if interface == "vhost-user":

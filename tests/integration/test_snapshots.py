@@ -1,4 +1,4 @@
-"""Snapshots and clones on real processes, with the test program that has their commands."""
+"""Snapshots and clones on real processes."""
 
 import json
 import os
@@ -19,7 +19,6 @@ from restore_helpers import (check_content, create_written_volume, restore_etcd,
                              wait_for_check, wait_for_recovery, write_volume)
 from wire_clients import call_method
 
-PREVIEW_EXECUTABLE = BUILD_DIRECTORY / "bin/sidewinder-snapshot-preview"
 METHODS = re.findall(r"rpc (\w+)", (REPOSITORY_ROOT / "proto/snapshot_admin.proto").read_text())
 PERMISSION_DENIED = 7
 UNIMPLEMENTED = 12
@@ -27,8 +26,8 @@ DATA_SIZE = 3 << 20
 
 
 @pytest.fixture
-def preview_cluster(start_cluster):
-    return start_cluster(executable=PREVIEW_EXECUTABLE, servers=4, disks_per_server=1,
+def cluster(start_cluster):
+    return start_cluster(servers=4, disks_per_server=1,
                          set=["controller.rebuild_delay=2s"])
 
 
@@ -74,18 +73,7 @@ def check_snapshots(cluster, contents):
         delete_volume(cluster, clone)
 
 
-def test_shipped_program_has_no_snapshots(cluster):
-    for arguments in (("snapshot", "list"), ("volume", "create", "clone", "--from-volume", "vol0"),
-                      ("volume", "delete", "vol0", "--yes", "--delete-snapshots")):
-        assert cluster.run(*arguments, check=False).returncode == 2
-    cluster.create_volume("vol0", "1G")
-    cluster.executable = PREVIEW_EXECUTABLE  # The controller keeps running the shipped program.
-    for arguments in (("snapshot", "list"), ("snapshot", "create", "first", "vol0")):
-        assert cluster.run(*arguments, check=False).returncode == 1
-
-
-def test_snapshots_survive_a_move_a_rebuild_and_a_drain(preview_cluster):
-    cluster = preview_cluster
+def test_snapshots_survive_a_move_a_rebuild_and_a_drain(cluster):
     contents = create_snapshots(cluster, ["first", "second"])
     cluster.run("volume", "move", "vol0", "--from", "server0", "--to", "server2", "--wait")
     check_snapshots(cluster, contents)
@@ -98,8 +86,7 @@ def test_snapshots_survive_a_move_a_rebuild_and_a_drain(preview_cluster):
     check_snapshots(cluster, contents)
 
 
-def test_restore_of_etcd_adopts_snapshots_and_clones(preview_cluster):
-    cluster = preview_cluster
+def test_restore_of_etcd_adopts_snapshots_and_clones(cluster):
     contents = create_snapshots(cluster, ["deleted", "kept"])
     save_snapshot(cluster)
     cluster.run("snapshot", "delete", "vol0@deleted", "--yes")
@@ -119,8 +106,7 @@ def test_restore_of_etcd_adopts_snapshots_and_clones(preview_cluster):
     check_content(cluster, contents["kept"], "child")
 
 
-def test_clone_outlives_its_source_and_the_space_returns(preview_cluster):
-    cluster = preview_cluster
+def test_clone_outlives_its_source_and_the_space_returns(cluster):
     contents = create_snapshots(cluster, ["first", "second"])
     wait_until(lambda: [snapshot["allocated_bytes"] > 0 for snapshot in cluster.run_json("snapshot", "list")]
                == [True, True], "the snapshots' space is known")
@@ -146,8 +132,7 @@ def test_clone_outlives_its_source_and_the_space_returns(preview_cluster):
     wait_until(lambda: cluster.run_json("status")["allocated_bytes"] == 0, "all space has returned")
 
 
-def test_snapshot_and_clone_with_a_frozen_server(preview_cluster):
-    cluster = preview_cluster
+def test_snapshot_and_clone_with_a_frozen_server(cluster):
     contents = create_snapshots(cluster, [])
     cluster.run("fault", "freeze", "server1")
     assert cluster.run_json("snapshot", "create", "first", "vol0")["servers"] == ["server0"]
@@ -163,8 +148,7 @@ def test_snapshot_and_clone_with_a_frozen_server(preview_cluster):
     assert "SNAPSHOT_DEGRADED" not in list_check_codes(cluster)
 
 
-def test_volume_wait_follows_a_revert_that_another_has_replaced(preview_cluster):
-    cluster = preview_cluster
+def test_volume_wait_follows_a_revert_that_another_has_replaced(cluster):
     contents = create_snapshots(cluster, ["first", "second"])
     cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "pause", "host0")  # No revert can end.
@@ -182,7 +166,7 @@ def test_volume_wait_follows_a_revert_that_another_has_replaced(preview_cluster)
 
 
 def test_scrub_fails_for_a_snapshot_that_no_replica_can_read(start_cluster):
-    cluster = start_cluster(executable=PREVIEW_EXECUTABLE, servers=2, disks_per_server=1, disk_size="256M")
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="256M")
     old_data = os.urandom(1 << 20)
     uri = create_written_volume(cluster, old_data)
     cluster.run("snapshot", "create", "first", "vol0", "--wait")
@@ -203,7 +187,7 @@ def test_scrub_fails_for_a_snapshot_that_no_replica_can_read(start_cluster):
 
 
 def test_concurrent_snapshots_stay_within_the_overcommit_limit(start_cluster):
-    cluster = start_cluster(executable=PREVIEW_EXECUTABLE, servers=2, disks_per_server=1, disk_size="256M",
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="256M",
                             set=["controller.overcommit_ratio=1"])
     size = 16 << 20
     uris = cluster.create_attached_volumes(9, size)
@@ -221,7 +205,7 @@ def test_concurrent_snapshots_stay_within_the_overcommit_limit(start_cluster):
 
 
 def test_full_disk_refuses_a_snapshot_and_a_deletion_frees_it(start_cluster):
-    cluster = start_cluster(executable=PREVIEW_EXECUTABLE, servers=2, disks_per_server=1, disk_size="256M",
+    cluster = start_cluster(servers=2, disks_per_server=1, disk_size="256M",
                             set=["controller.overcommit_ratio=4"])
     old_data, data = os.urandom(16 << 20), os.urandom(16 << 20)
     uri = create_written_volume(cluster, old_data)
@@ -252,8 +236,7 @@ def test_full_disk_refuses_a_snapshot_and_a_deletion_frees_it(start_cluster):
     check_content(cluster, data)
 
 
-def test_refusals_name_their_cause_and_change_nothing(preview_cluster):
-    cluster = preview_cluster
+def test_refusals_name_their_cause_and_change_nothing(cluster):
     contents = create_snapshots(cluster, ["first"])
     clone = ("volume", "create", "clone")
     for arguments, cause in ((("snapshot", "create", "first", "vol0"), "vol0@first already exists"),
@@ -281,14 +264,14 @@ def test_refusals_name_their_cause_and_change_nothing(preview_cluster):
     cluster.run("certificate", "issue", "cinder", "--role", "orchestrator", "--ca-directory",
                 cluster.directory / "ca", "--output-directory", cluster.directory / "orchestrator")
     assert not list_call_codes(cluster, "orchestrator") & {PERMISSION_DENIED, UNIMPLEMENTED}
-    for caller in ("host0", "server0", "controller0"):
-        assert list_call_codes(cluster, caller) == {PERMISSION_DENIED}
 
 
 def test_nodes_of_an_earlier_release_are_named(start_cluster):
     cluster = start_cluster(servers=2, disks_per_server=1, executable=get_released_executable("bb4060c"))
     create_written_volume(cluster, b"d" * 4096)
-    cluster.executable = PREVIEW_EXECUTABLE
+    cluster.executable = BUILD_DIRECTORY / "bin/sidewinder"
+    with pytest.raises(CommandError, match="the controller runs an earlier release"):
+        cluster.run("snapshot", "create", "first", "vol0")
     for upgraded_node, old_node in (("controller0", "host0"), ("host0", "server0"), ("server0", "server1")):
         cluster.run("cluster", "stop", upgraded_node)
         cluster.run("cluster", "start", upgraded_node)

@@ -11,12 +11,10 @@ Command DefineClusterCommand();
 Command DefineDemoCommand();
 Command DefineEventsCommand();
 Command DefineFaultCommand();
+Command DefineSnapshotCommand();
 Command DefineStatusCommand();
 Command DefineVolumeCommand();
 Command DefineProvisionCommand();
-
-// Adds `snapshot`, and the options of `volume create` and `volume delete` for snapshots.
-void AddSnapshotCommands(Command& root);
 
 // The parents of these commands run the daemons.
 std::vector<Command> DefineControllerSubcommands();

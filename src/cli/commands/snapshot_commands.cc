@@ -149,6 +149,8 @@ absl::Status RunSnapshotRevert(const Arguments& arguments, AdminClient& client) 
                   snapshot.volume(), snapshot.name()));
 }
 
+}  // namespace
+
 absl::Status RunVolumeClone(const Arguments& arguments, AdminClient& client) {
   if (arguments.IsGiven("--from-snapshot") && arguments.IsGiven("--from-volume"))
     return absl::InvalidArgumentError("--from-snapshot and --from-volume conflict; pass only one");
@@ -171,17 +173,6 @@ absl::Status RunVolumeClone(const Arguments& arguments, AdminClient& client) {
   return PrintVolume(arguments, volume,
                      fmt::format("Created volume {} of {} on {}.", volume.name(),
                                  FormatSize(volume.size_bytes()), FormatReplicas(volume)));
-}
-
-absl::Status RunVolumeDeleteWithSnapshots(const Arguments& arguments, AdminClient& client) {
-  pb::admin::VolumeRequest query;
-  query.set_name(arguments.GetText("NAME"));
-  SW_ASSIGN_OR_RETURN(const pb::admin::Volume volume, client.Call(&AdminStub::GetVolume, query));
-  pb::admin::DeleteVolumeRequest request;
-  request.set_name(volume.name());
-  request.set_volume_id(volume.volume_id());
-  SW_RETURN_IF_ERROR(client.Call(&SnapshotStub::DeleteVolumeAndSnapshots, request).status());
-  return PrintConfirmation(arguments, fmt::format("Deleted volume {} and its snapshots.", volume.name()));
 }
 
 Command DefineSnapshotCommand() {
@@ -212,27 +203,6 @@ Command DefineSnapshotCommand() {
           }};
 }
 
-template <typename Entry>
-Entry& FindEntryByName(std::vector<Entry>& entries, const std::string& name) {
-  return *std::ranges::find(entries, name, &Entry::name);
-}
-
-void AddCloneOptions(Command& create) {
-  FindEntryByName(create.parameters, "--size").is_required = false;
-  create.help += ", or a clone";
-  create.parameters.push_back(MakeOption("--from-snapshot", ValueType::kText, "Clone this VOLUME@NAME"));
-  create.parameters.push_back(
-      MakeOption("--from-volume", ValueType::kText, "Clone this volume's present contents"));
-  create.run = [create_empty = create.run](const Arguments& arguments) {
-    if (arguments.IsGiven("--from-snapshot") || arguments.IsGiven("--from-volume"))
-      return BindAdminClient(RunVolumeClone)(arguments);
-    return arguments.IsGiven("--size") ? create_empty(arguments)
-                                       : absl::InvalidArgumentError("--size is required");
-  };
-}
-
-}  // namespace
-
 absl::Status CheckRevertSucceeded(const pb::admin::Volume& volume) {
   if (volume.revert_error().empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(
@@ -255,21 +225,6 @@ std::vector<std::string> ListSnapshotScrubFindings(const pb::SnapshotScrubResult
     findings.push_back(
         fmt::format("the copies of its snapshots differ in {}", FormatSize(result.mismatch_bytes())));
   return findings;
-}
-
-void AddSnapshotCommands(Command& root) {
-  Command& volume = FindEntryByName(root.subcommands, "volume");
-  AddCloneOptions(FindEntryByName(volume.subcommands, "create"));
-  Command& deletion = FindEntryByName(volume.subcommands, "delete");
-  deletion.parameters.push_back(
-      MakeFlag("--delete-snapshots", "Also delete its snapshots; their clones stay"));
-  deletion.run = [delete_volume = deletion.run](const Arguments& arguments) {
-    return arguments.IsGiven("--delete-snapshots") && arguments.IsGiven("--yes")
-               ? BindAdminClient(RunVolumeDeleteWithSnapshots)(arguments)
-               : delete_volume(arguments);
-  };
-  root.subcommands.insert(std::ranges::find(root.subcommands, "volume", &Command::name) + 1,
-                          DefineSnapshotCommand());
 }
 
 }  // namespace sidewinder

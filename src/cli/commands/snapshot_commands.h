@@ -5,6 +5,9 @@
 // The parts of the volume commands that concern snapshots.
 namespace sidewinder {
 
+// Runs `volume create` with --from-snapshot or --from-volume.
+absl::Status RunVolumeClone(const Arguments& arguments, AdminClient& client);
+
 // FailedPrecondition if a revert of `volume` has stopped with an error.
 absl::Status CheckRevertSucceeded(const pb::admin::Volume& volume);
 

@@ -14,6 +14,7 @@
 #include "cli/progress.h"
 #include "cli/volume_output.h"
 #include "policy/serial_assignment.h"
+#include "proto/snapshot_admin.grpc.pb.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -45,6 +46,8 @@ absl::Status CheckQuorumSupport(AdminClient& client) {
 }
 
 absl::Status CreateVolume(const Arguments& arguments, AdminClient& client) {
+  if (arguments.IsGiven("--from-snapshot") || arguments.IsGiven("--from-volume"))
+    return RunVolumeClone(arguments, client);
   auto request = MakeRequest<admin::CreateVolumeRequest>(arguments);
   request.set_size_bytes(arguments.GetBytes("--size"));
   for (const std::string& server : arguments.GetCommaSeparated("--servers")) request.add_servers(server);
@@ -127,7 +130,10 @@ absl::Status DeleteVolume(const Arguments& arguments, AdminClient& client) {
   }
   auto request = MakeRequest<admin::DeleteVolumeRequest>(arguments);
   request.set_volume_id(volume.volume_id());
-  SW_RETURN_IF_ERROR(client.Call(&AdminStub::DeleteVolume, request).status());
+  SW_RETURN_IF_ERROR(
+      arguments.IsGiven("--delete-snapshots")
+          ? client.Call(&admin::SnapshotService::Stub::DeleteVolumeAndSnapshots, request).status()
+          : client.Call(&AdminStub::DeleteVolume, request).status());
   return PrintConfirmation(arguments, fmt::format("Deleted volume {}.", volume.name()));
 }
 
@@ -298,10 +304,14 @@ Command DefineSubcommand(const std::string& name, const std::string& help,
   return {name, help, BindAdminClient(run), std::move(parameters)};
 }
 
-Command DefineCreateCommand(const Parameter& size) {
+Command DefineCreateCommand() {
   return DefineSubcommand(
-      "create", "Create a volume that reads as zeroes", CreateVolume,
-      {size,
+      "create", "Create a volume that reads as zeroes, or a clone", CreateVolume,
+      {MakeOption("--size", kSize, "Size, such as 50G; default for a clone: that of its source")
+           .SetRequiredUnless({"--from-snapshot", "--from-volume"})
+           .RejectZero(),
+       MakeOption("--from-snapshot", kText, "Clone this VOLUME@NAME"),
+       MakeOption("--from-volume", kText, "Clone this volume's present contents"),
        MakeOption("--replicas", kInteger, "Number of replicas, 2 or 3; default: as many as --servers, or 2")
            .SetRange(2, 3),
        MakeOption("--servers", kText,
@@ -355,7 +365,7 @@ Command DefineVolumeCommand() {
       .name = "volume",
       .help = "Manage volumes",
       .subcommands = {
-          DefineCreateCommand(size),
+          DefineCreateCommand(),
           DefineSubcommand(
               "attach", "Serve a volume on a host, and print how a guest connects", AttachVolume,
               AppendHypervisorOptions(
@@ -373,7 +383,8 @@ Command DefineVolumeCommand() {
                            {MakeOption("--host", kText, "Detach only this host of a live migration"),
                             MakeFlag("--force", "Succeed even if the host does not answer")}),
           DefineSubcommand("delete", "Delete a detached volume and its data", DeleteVolume,
-                           {MakeFlag("--yes", "Confirm the deletion")}),
+                           {MakeFlag("--yes", "Confirm the deletion"),
+                            MakeFlag("--delete-snapshots", "Also delete its snapshots; their clones stay")}),
           DefineSubcommand(
               "move", "Replace one replica with a new one", MoveVolume,
               {MakeOption("--from", kText, "Server of the replica to replace").SetRequired(),
