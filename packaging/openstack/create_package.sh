@@ -11,7 +11,7 @@ chmod 755 "$root"
 modules=$root/usr/lib/python3/dist-packages
 install -Dm644 -t "$modules/sidewinder_cinder" "$source_directory"/integrations/openstack/sidewinder_cinder/*.py
 protoc -I"$source_directory" --include_imports --descriptor_set_out="$modules/sidewinder_cinder/admin.descriptors" \
-  proto/admin.proto
+  proto/admin.proto proto/snapshot_admin.proto
 # Nova loads compute drivers only from below nova.virt.
 install -Dm644 -t "$modules/nova/virt/sidewinder" "$source_directory"/integrations/openstack/sidewinder_nova/*.py
 install -Dm644 "$source_directory/LICENSE" "$root/usr/share/doc/sidewinder-openstack/copyright"

@@ -4,7 +4,7 @@ import pytest
 
 from audit.checker import audit_record
 from audit.runner import record_local_run
-from harness import Guest, build_nbd_arguments, build_vhost_user_arguments, connect_nbd
+from harness import SIDEWINDER_EXECUTABLE, Guest, build_nbd_arguments, build_vhost_user_arguments, connect_nbd
 from harness.guest_writer import GuestWriter
 
 BLOCK_SIZE = 4096
@@ -12,7 +12,7 @@ BLOCK_SIZE = 4096
 
 def test_audit_finds_every_snapshot_and_clone_correct(tmp_path):
     record_directory = tmp_path / "record"
-    record_local_run(EXECUTABLE, record_directory, ["freeze", "total_power_loss"], pass_count=1,
+    record_local_run(SIDEWINDER_EXECUTABLE, record_directory, ["freeze", "total_power_loss"], pass_count=1,
                      volume_count=2, iops=80, seed=1, volume_size="4M", replica_counts=(2, 3),
                      has_snapshots=True)
     violations, statistics = audit_record(record_directory)

@@ -42,6 +42,17 @@ class OpenStackApi:
         self.wait_for_volume(volume_id, "available")
         return volume_id
 
+    def create_snapshot(self, volume_id):
+        snapshot_id = self.post("volumev3", "/snapshots", snapshot={"volume_id": volume_id})["snapshot"]["id"]
+
+        def is_available():
+            status = self.get("volumev3", f"/snapshots/{snapshot_id}")["snapshot"]["status"]
+            assert status != "error"
+            return status == "available"
+
+        wait_until(is_available, "the snapshot is available", TIMEOUT_SECONDS, interval=0.5)
+        return snapshot_id
+
     def wait_for_server(self, server_id, expected_status):
         """Also waits for the end of the server's current task."""
         def get_settled_server():

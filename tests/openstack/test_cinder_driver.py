@@ -32,6 +32,10 @@ def make_volume(**extra_specs):
                           volume_attachment=objects.VolumeAttachmentList(objects=[]))
 
 
+def make_snapshot(volume):
+    return objects.Snapshot(id=str(uuid.uuid4()), volume=volume)
+
+
 def record_attachments(volume, *hosts):
     """Sets what Cinder's database holds."""
     volume.volume_attachment.objects = [objects.VolumeAttachment(connector={"host": host}) for host in hosts]
@@ -134,6 +138,54 @@ def test_every_call_can_be_repeated_by_a_restarted_driver(cluster, config_path):
     assert not cluster.list_volumes()
 
 
+def access_first_sector(cluster, driver, volume, new_data=None):
+    """Returns the sector's data, before it writes `new_data`."""
+    driver.initialize_connection(volume, {"host": "host0"})
+    client = connect_to_owner(cluster, volume)
+    data = client.pread(512, 0)
+    if new_data:
+        client.pwrite(new_data, 0)
+    client.shutdown()
+    driver.terminate_connection(volume, {"host": "host0"})
+    return data
+
+
+def test_snapshots_clones_and_reverts_can_be_repeated(cluster, driver, volume):
+    snapshot, restored_volume, clone = make_snapshot(volume), make_volume(iops_limit="500"), make_volume()
+    restored_volume.size = 2
+    for data, call in ((b"a", lambda: driver.create_snapshot(snapshot)),
+                       (b"b", lambda: driver.create_cloned_volume(clone, volume))):
+        access_first_sector(cluster, driver, volume, data * 512)
+        call()
+        access_first_sector(cluster, driver, volume, b"x" * 512)
+        call()
+    cluster.attach_volume(volume.name, "host2")  # An interrupted call has left it.
+    for _ in range(2):
+        driver.create_volume_from_snapshot(restored_volume, snapshot)
+        driver.revert_to_snapshot(CONTEXT, volume, snapshot)
+        assert not cluster.get_volume(volume.name)["revert_snapshot"]
+    assert access_first_sector(cluster, driver, volume) == b"a" * 512
+    for _ in range(2):
+        driver.delete_snapshot(snapshot)
+        driver.delete_volume(volume)
+    description = cluster.get_volume(restored_volume.name)
+    assert [description[key] for key in ("size_bytes", "disk_serial", "iops_limit")] == [
+        2 * GIB, restored_volume.id[:20], 500]
+    assert access_first_sector(cluster, driver, restored_volume) == b"a" * 512
+    assert access_first_sector(cluster, driver, clone) == b"b" * 512
+
+
+def test_deletion_removes_only_cinders_own_snapshots(cluster, driver, volume):
+    driver.create_snapshot(make_snapshot(volume))
+    cluster.run("snapshot", "create", "nightly", volume.name)
+    with pytest.raises(exception.VolumeIsBusy, match="did not create: nightly"):
+        driver.delete_volume(volume)
+    assert len(cluster.run_json("snapshot", "list")) == 2
+    cluster.run("snapshot", "delete", f"{volume.name}@nightly", "--yes")
+    driver.delete_volume(volume)
+    assert not cluster.list_volumes()
+
+
 def test_foreign_volume_is_not_adopted(cluster, driver):
     volume = make_volume()
     cluster.create_volume(volume.name, "1G")
@@ -169,11 +221,18 @@ def test_calls_succeed_if_each_first_reply_is_lost(cluster, driver, monkeypatch)
     volume = make_volume(iops_limit="1000")
     driver.create_volume(volume)
     driver.initialize_connection(volume, {"host": "host0"})
+    snapshot, clone = make_snapshot(volume), make_volume()
+    driver.create_snapshot(snapshot)
+    driver.create_cloned_volume(clone, volume)
     driver.extend_volume(volume, 2)
     driver.terminate_connection(volume, {"host": "host0"})
+    driver.revert_to_snapshot(CONTEXT, volume, snapshot)
+    driver.delete_snapshot(snapshot)
     driver.delete_volume(volume)
+    driver.delete_volume(clone)
     assert not cluster.list_volumes()
-    assert len(cluster.run_json("events", "--kind", "volume_attached")) == 1
+    for kind in ("volume_attached", "snapshot_created", "revert_started"):
+        assert len(cluster.run_json("events", "--kind", kind)) == 1
 
 
 def test_driver_starts_during_outage_and_recovers(cluster, config_path):

@@ -98,6 +98,28 @@ def extend_volume(instance, volume_id):
                          f"{dd} if=/dev/{disk} skip={last_block} iflag=direct | cmp - /tmp/tail")
 
 
+def take_snapshot(instance, volume_id):
+    """Returns a snapshot of the running volume, and the writer with its block counts before and after it."""
+    writer = instance.writers[volume_id]
+    min_block_count = writer.count_writes(instance.console)
+    snapshot_id = instance.api.create_snapshot(volume_id)
+    return snapshot_id, writer, min_block_count, writer.count_writes(instance.console) + 1
+
+
+def check_snapshot(instance, volume_id, snapshot_id, writer, min_block_count, max_block_count):
+    """The guest reads a volume from the snapshot, and the detached `volume_id` after a revert."""
+    api, console = instance.api, instance.console
+    clone_id = api.create_volume(snapshot_id=snapshot_id, size=3)
+    api.post("volumev3", f"/volumes/{volume_id}/action", revert={"snapshot_id": snapshot_id})
+    api.wait_for_volume(volume_id, "available")
+    for checked_id in (clone_id, volume_id):
+        instance.attach_volume(checked_id)
+        disk = console.find_disk(checked_id)
+        writer.verify_blocks(console, disk, min_block_count)
+        console.run(f"dd if=/dev/{disk} bs=4k count=16 skip={FIRST_BLOCK + max_block_count} iflag=direct "
+                    "status=none | cmp -n 65536 - /dev/zero")
+
+
 def freeze_server(instance, volume_id):
     cluster = instance.cloud.cluster
     cluster.wait_until_healthy(timeout=TIMEOUT_SECONDS)
@@ -174,6 +196,8 @@ def test_guest_keeps_its_data_through_every_operation(instance):
     instance.check_progress()
     extend_volume(instance, volume_id)
     instance.check_progress()
+    snapshot = take_snapshot(instance, volume_id)
+    instance.check_progress()
     instance.migrate("host1")
     instance.check_progress()
     freeze_server(instance, next(iter(instance.writers)))
@@ -188,6 +212,7 @@ def test_guest_keeps_its_data_through_every_operation(instance):
         instance.start_writer(written_volume_id, "b")
     instance.check_progress()
     unplug_volume(instance, volume_id)
+    check_snapshot(instance, volume_id, *snapshot)
     instance.check_progress()
 
 

@@ -15,7 +15,7 @@ from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 Message = Any  # The classes are built at run time from SCHEMA_PATH.
 
 SCHEMA_PATH = Path(__file__).with_name("admin.descriptors")  # The package's build compiles it.
-SERVICE_NAME = "sidewinder.pb.admin.AdminService"
+SERVICE_NAMES = ("sidewinder.pb.admin.AdminService", "sidewinder.pb.admin.SnapshotService")
 # Doubles whenever it expires, since a call may wait several seconds for a host.
 FIRST_ATTEMPT_TIMEOUT_SECONDS = 5.0
 RETRY_INTERVAL_SECONDS = 0.2
@@ -37,11 +37,11 @@ class ApiError(Exception):
         self.is_outcome_unknown = code in ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED")
 
 
-def load_service_descriptor() -> Any:
+def load_method_descriptors() -> dict[str, Any]:
     pool = descriptor_pool.DescriptorPool()
     for schema in descriptor_pb2.FileDescriptorSet.FromString(SCHEMA_PATH.read_bytes()).file:
         pool.Add(schema)
-    return pool.FindServiceByName(SERVICE_NAME)
+    return {method.name: method for name in SERVICE_NAMES for method in pool.FindServiceByName(name).methods}
 
 
 class AdminClient:
@@ -55,15 +55,15 @@ class AdminClient:
         self._tls_paths = [] if config.get("transport") == "plaintext" else [
             config_path.parent / config["tls"][key] for key in ("ca_file", "key_file", "certificate_file")]
         self._call_timeout_seconds = call_timeout_seconds
-        self._service = load_service_descriptor()
-        self._message_factory = message_factory.MessageFactory(self._service.file.pool)
+        self._methods = load_method_descriptors()
+        self._message_factory = message_factory.MessageFactory()
         self._preferred_index = random.randrange(len(self._addresses))
         self._tls_files = [path.read_bytes() for path in self._tls_paths]
         self._idle_channels: dict[int, list[Any]] = {}  # By the index of the address.
 
     def call(self, method: str, /, **fields: object) -> Message:
         """Returns the reply, or raises ApiError. Every attempt has the same `request_id`."""
-        request_type = self._service.methods_by_name[method].input_type
+        request_type = self._methods[method].input_type
         request = self._message_factory.GetPrototype(request_type)(**fields)
         if "request_id" in request_type.fields_by_name and not request.request_id:
             request.request_id = 1 + secrets.randbits(63)
@@ -117,12 +117,13 @@ class AdminClient:
                 return ApiError(error.code().name, f"{method} at {self._addresses[index]} failed with "
                                                    f"{error.code().name}: {error.details()}")
 
+        path = f"/{self._methods[method].containing_service.full_name}/{method}"
         with self._lease_channel(index) as channel:
             # A native thread, because gRPC would block all of the service's green threads.
-            result = tpool.execute(send_request, channel.unary_unary(f"/{SERVICE_NAME}/{method}"))
+            result = tpool.execute(send_request, channel.unary_unary(path))
         if isinstance(result, ApiError):
             raise result
-        reply_type = self._service.methods_by_name[method].output_type
+        reply_type = self._methods[method].output_type
         return self._message_factory.GetPrototype(reply_type).FromString(result)
 
     def _cancel_earlier_attempts(self, request: Message) -> None:

@@ -1,4 +1,4 @@
-"""Adapts Cinder's driver interface to the operations of volume_operations."""
+"""Adapts Cinder's driver interface to the operations of volume_operations and snapshot_operations."""
 
 import time
 from contextlib import contextmanager
@@ -12,7 +12,7 @@ from oslo_config import cfg
 from oslo_log import log
 from oslo_utils import units
 
-from . import volume_operations
+from . import snapshot_operations, volume_operations
 from .admin_client import AdminClient, ApiError
 from .capacity import read_capacity
 from .volume_settings import describe_extra_specs, parse_extra_specs
@@ -22,6 +22,7 @@ LOG = log.getLogger(__name__)
 # Cinder's classes have no type information.
 Context = Any
 ImageService = Any
+Snapshot = Any
 Volume = Any
 Connector = Mapping[str, Any]
 
@@ -63,7 +64,7 @@ def refuse_operation(operation: str) -> NoReturn:
 
 @interface.volumedriver
 class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
-    """Keeps no state: each Cinder volume is the Sidewinder volume of the same name."""
+    """Keeps no state: each Cinder volume or snapshot is Sidewinder's of the same name."""
 
     VERSION = "3.0.0"
 
@@ -117,16 +118,27 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
             stats |= {"backend_state": "down", "total_capacity_gb": 0, "free_capacity_gb": 0}
         self._stats = stats
 
-    def create_volume(self, volume: Volume) -> None:
+    def _create_volume(self, operation: str, volume: Volume, **source: str) -> None:
         if volume.encryption_key_id:
             refuse_operation("encrypted volume types")
         settings = parse_extra_specs(volume.volume_type.extra_specs)
-        with run_operation("create_volume", volume.name):
+        with run_operation(operation, volume.name):
             volume_operations.create_volume(self._client, volume.name, volume.size * units.Gi,
-                                            volume.id[:SERIAL_LENGTH], settings)
+                                            volume.id[:SERIAL_LENGTH], settings, **source)
+
+    def create_volume(self, volume: Volume) -> None:
+        self._create_volume("create_volume", volume)
+
+    def create_volume_from_snapshot(self, volume: Volume, snapshot: Snapshot) -> None:
+        self._create_volume("create_volume_from_snapshot", volume, source_volume=snapshot.volume_name,
+                            source_snapshot=snapshot.name)
+
+    def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> None:
+        self._create_volume("create_cloned_volume", volume, source_volume=src_vref.name)
 
     def delete_volume(self, volume: Volume) -> None:
         with run_operation("delete_volume", volume.name):
+            snapshot_operations.delete_unrecorded_snapshots(self._client, volume.name)
             volume_operations.delete_volume(self._client, volume.name)
 
     def extend_volume(self, volume: Volume, new_size: int) -> None:
@@ -203,14 +215,18 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
                 utils.execute("qemu-img", "convert", "-f", "raw", "-O", "raw", nbd_uri, path)
             volume_utils.upload_volume(context, image_service, image_meta, path, volume, run_as_root=False)
 
-    def create_snapshot(self, snapshot: object) -> None:
-        refuse_operation("snapshots")
+    def create_snapshot(self, snapshot: Snapshot) -> None:
+        with run_operation("create_snapshot", snapshot.name):
+            snapshot_operations.create_snapshot(self._client, snapshot.volume_name, snapshot.name)
 
-    def delete_snapshot(self, snapshot: object) -> None:
-        """Lets a user delete the record of a refused snapshot."""
+    def delete_snapshot(self, snapshot: Snapshot) -> None:
+        with run_operation("delete_snapshot", snapshot.name):
+            snapshot_operations.delete_snapshot(self._client, snapshot.volume_name, snapshot.name)
 
-    def create_volume_from_snapshot(self, volume: Volume, snapshot: object) -> None:
-        refuse_operation("snapshots")
+    def snapshot_revert_use_temp_snapshot(self) -> bool:
+        """A revert can be repeated, and another snapshot would be refused on a disk that is nearly full."""
+        return False
 
-    def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> None:
-        refuse_operation("clones")
+    def revert_to_snapshot(self, context: Context, volume: Volume, snapshot: Snapshot) -> None:
+        with run_operation("revert_to_snapshot", volume.name):
+            snapshot_operations.revert_volume(self._client, volume.name, snapshot.name)

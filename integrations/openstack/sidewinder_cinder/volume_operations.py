@@ -44,11 +44,13 @@ def get_endpoints(volume: Message) -> dict[str, Message]:
     return {endpoint.host: endpoint for endpoint in (volume.standby, volume.attachment) if endpoint.host}
 
 
-def create_volume(client: AdminClient, name: str, size_bytes: int, serial: str,
-                  settings: VolumeSettings) -> None:
+def create_volume(client: AdminClient, name: str, size_bytes: int, serial: str, settings: VolumeSettings,
+                  **source: str) -> None:
+    """`source` has the fields source_volume and source_snapshot of a clone."""
     try:
-        volume = client.call("CreateVolume", name=name, size_bytes=size_bytes, disk_serial=serial,
-                             replica_count=settings.replica_count, fencing=settings.fencing)
+        volume = client.call("CloneVolume" if source else "CreateVolume", name=name, size_bytes=size_bytes,
+                             disk_serial=serial, replica_count=settings.replica_count,
+                             fencing=settings.fencing, **source)
     except ApiError as error:
         if error.code != "ALREADY_EXISTS":
             raise
