@@ -8,10 +8,14 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, Sequence
 
 from harness import SIDEWINDER_EXECUTABLE, Load, LoadReport
 from harness.cluster import get_volume_size_gib
 from harness.deployment import list_node_directories, place_nodes, start_node, write_deployment
+from harness.machine_report import MachineReport, Step, parse_steps, print_summary, read_machine_seconds
+
+EVENT_DELAY_SECONDS = 3  # For the hosts' last events to reach the log.
 
 
 def prepare_files(options: argparse.Namespace) -> None:
@@ -35,10 +39,8 @@ def attach_volumes(options: argparse.Namespace) -> None:
         host = hosts[host_index]
         arguments = [f"{host}-vol{index}={get_volume_size_gib(index * len(hosts) + host_index)}G"
                      for index in range(options.volumes_per_host)]
-        output = subprocess.check_output(
-            [SIDEWINDER_EXECUTABLE, "volume", "provision", *arguments, "--host", host, "--json",
-             "--config", options.directory / "admin/admin.toml"])
-        return {volume["name"]: volume["nbd_uri"] for volume in json.loads(output)}
+        volumes = run_admin_command(options, "volume", "provision", *arguments, "--host", host)
+        return {volume["name"]: volume["nbd_uri"] for volume in volumes}
 
     hosts = [path.name for path in list_node_directories(options.directory, options.machine, "host")]
     with ThreadPoolExecutor(max_workers=2) as executor:
@@ -48,35 +50,81 @@ def attach_volumes(options: argparse.Namespace) -> None:
     (options.output_directory / "volumes.json").write_text(json.dumps(volumes))
 
 
-def run_load(options: argparse.Namespace) -> None:
+def run_admin_command(options: argparse.Namespace, *arguments: str) -> Any:
+    return json.loads(subprocess.check_output(
+        [SIDEWINDER_EXECUTABLE, *arguments, "--json", "--config", options.directory / "admin/admin.toml"]))
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
+def measure_cores(steps: Sequence[Step]) -> dict[str, dict[str, float]]:
+    cores_by_step = {}
+    for step in steps:
+        sleep_until(step.start_time)
+        start_seconds = read_machine_seconds()
+        sleep_until(step.end_time)
+        cores_by_step[step.name] = {name: (seconds - start_seconds[name]) / step.seconds
+                                    for name, seconds in read_machine_seconds().items()}
+    return cores_by_step
+
+
+def run_load(options: argparse.Namespace, steps: Sequence[Step]) -> MachineReport:
     volumes = json.loads((options.output_directory / "volumes.json").read_text())
-    with Load(volumes, rate=0, threads=options.threads, working_set=options.working_set,
+    with Load(volumes, rate=0, threads=options.threads, working_set=options.working_set, seed=options.seed,
               state_file=options.data_directory / "load.state", history_file=options.history_file) as load:
-        time.sleep(max(0, options.start_time - time.time()))
-        for index, step in enumerate(options.steps):
-            rate, seconds = step.split("x")
-            load.start_phase(f"{index}:{step}")
-            load.set_rate(float(rate))
-            time.sleep(float(seconds))
+        for step in steps:
+            sleep_until(step.start_time)
+            load.start_phase(step.name)
+            load.set_rate(step.rate)
+        sleep_until(steps[-1].end_time)
         load.drain_requests(timeout=300)
         if options.read_back:
             load.read_back()
-        (options.output_directory / "report.json").write_text(json.dumps(load.stop().document))
+        return {"volumes": list(volumes), "load": load.stop().document}
+
+
+def inject_faults(options: argparse.Namespace, steps: Sequence[Step]) -> MachineReport:
+    def list_events(kind: str) -> list[dict[str, Any]]:
+        events = [event | {"time": int(event["unix_microseconds"]) / 1e6}
+                  for event in run_admin_command(options, "events", "--kind", kind, "--limit", "0")]
+        return [event for event in events if event["time"] >= options.start_time]
+
+    for step in steps:
+        if step.frozen_server:
+            sleep_until(step.start_time)
+            run_admin_command(options, "fault", "freeze", step.frozen_server, f"--duration={step.seconds}s")
+    sleep_until(steps[-1].end_time + EVENT_DELAY_SECONDS)
+    volumes = run_admin_command(options, "volume", "list")
+    return {"ejections": list_events("replica_ejected"),
+            "last_rejoin_time": max((event["time"] for event in list_events("replica_rejoined")),
+                                    default=options.start_time),
+            "unhealthy_count": sum(volume["state"] != "healthy" for volume in volumes)}
+
+
+def run_steps(options: argparse.Namespace) -> None:
+    steps = parse_steps(options.steps, options.start_time)
+    nodes = [path.name for path in list_node_directories(options.directory, options.machine)]
+    roles = sorted({node.rstrip("0123456789") for node in nodes})
+    report = {"machine": options.machine, "roles": roles, "steps": options.steps,
+              "start_time": options.start_time}
+    with ThreadPoolExecutor() as executor:
+        cores = executor.submit(measure_cores, steps)
+        if "host" in roles:
+            report |= run_load(options, steps)
+        elif "controller0" in nodes:
+            report |= inject_faults(options, steps)
+        report["cores"] = cores.result()
+    (options.output_directory / "report.json").write_text(json.dumps(report))
 
 
 def summarize_reports(options: argparse.Namespace) -> None:
-    reports = [LoadReport(json.loads(path.read_text())) for path in options.reports]
-    print("Latencies are those of the worst machine.")
-    for phase in sorted(name for name in reports[0].document["phases"] if ":" in name):
-        seconds = float(phase.split("x")[1])
-        request_count = sum(report.get_latency("all", phase)["count"] for report in reports)
-        print(f"step {phase}: {request_count / seconds:,.0f} IOPS due")
-        for request_class in ("write", "read", "overlapping_read"):
-            latencies = [report.get_latency(request_class, phase) for report in reports]
-            print(f"  {request_class:17}", *(f"{name}={max(latency[name] for latency in latencies):.1f}"
-                                             for name in ("p50_ms", "p99_ms", "max_ms")))
-    print(f"{sum(report.document['read_back_bytes'] for report in reports):,} bytes read back")
-    failures = [report.get_failure_counts() for report in reports if report.get_failure_counts()]
+    reports = [json.loads(path.read_text()) for path in options.reports]
+    print_summary(reports)
+    loads = [LoadReport(report["load"]) for report in reports if "load" in report]
+    print(f"{sum(load.document['read_back_bytes'] for load in loads):,} bytes read back")
+    failures = [load.get_failure_counts() for load in loads if load.get_failure_counts()]
     if failures:
         sys.exit(f"FAILED: {failures}")
     print("No wrong read, error or unanswered request.")
@@ -106,10 +154,12 @@ def parse_options() -> argparse.Namespace:
     attach = commands.add_parser("attach", parents=[local], help="create volumes for this machine's hosts")
     attach.set_defaults(run=attach_volumes)
     attach.add_argument("--volumes-per-host", type=int, default=15)
-    load = commands.add_parser("load", parents=[local], help="load those volumes and write report.json")
-    load.set_defaults(run=run_load)
-    load.add_argument("--steps", nargs="+", required=True, metavar="IOPSxSECONDS", help="for this machine")
-    load.add_argument("--start-time", type=float, default=0, help="Unix time of the first step")
+    load = commands.add_parser("run", parents=[local], help="load those volumes and write report.json")
+    load.set_defaults(run=run_steps)
+    load.add_argument("--steps", nargs="+", required=True, metavar="IOPSxSECONDS[:SERVER]",
+                      help="the load per host machine, and the server that is frozen meanwhile")
+    load.add_argument("--start-time", type=float, required=True, help="Unix time of the first step")
+    load.add_argument("--seed", type=int, default=1)
     load.add_argument("--threads", type=int, default=2)
     load.add_argument("--working-set", default="4M")
     load.add_argument("--read-back", action="store_true")

@@ -110,4 +110,5 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Mass freeze and burst: first runs and bottlenecks](scale-benchmarks.md)
 - [The restart of a full server](server-restart.md)
 - [The fleet on real machines](real-fleet.md)
+- [The 2 s at the customer's density](fleet-density.md)
 - [Duration of the test suite](test-duration.md)

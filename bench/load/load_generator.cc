@@ -130,6 +130,8 @@ LoadReport LoadGenerator::GetReport() {
   VisitVolumes([&](VolumeDriver& volume) {
     report.counters.Merge({.outstanding_count = volume.CountOutstandingRequests(),
                            .max_outstanding_age = volume.GetMaxOutstandingAge()});
+    for (const auto& [phase_index, latency] : volume.max_latency_by_phase())
+      report.phases[phase_index].max_latency_by_volume[volume.name()] = latency;
   });
   for (const LoadPhase& phase : report.phases) report.total.Merge(phase.latencies);
   return report;

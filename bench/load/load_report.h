@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,7 @@ struct LoadPhase {
   std::string name;
   Duration start_time{};       // Since the start of the run.
   RequestLatencies latencies;  // Of the requests that became due in this phase.
+  std::map<std::string, Duration> max_latency_by_volume;
 };
 
 struct LoadReport {

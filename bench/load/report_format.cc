@@ -41,12 +41,20 @@ nlohmann::json ConvertPhasesToJson(const std::vector<LoadPhase>& phases) {
   std::map<std::string, LoadPhase> phases_by_name;
   for (const LoadPhase& phase : phases) {
     const auto [entry, is_new] = phases_by_name.try_emplace(phase.name, phase);
-    if (!is_new) entry->second.latencies.Merge(phase.latencies);
+    if (is_new) continue;
+    entry->second.latencies.Merge(phase.latencies);
+    for (const auto& [volume, latency] : phase.max_latency_by_volume) {
+      Duration& max_latency = entry->second.max_latency_by_volume[volume];
+      max_latency = std::max(max_latency, latency);
+    }
   }
   nlohmann::json json;
   for (const auto& [name, phase] : phases_by_name) {
     json[name] = ConvertLatenciesToJson(phase.latencies);
     json[name]["start_seconds"] = ToSeconds(phase.start_time);
+    nlohmann::json& volumes = json[name]["max_ms_by_volume"] = nlohmann::json::object();
+    for (const auto& [volume, latency] : phase.max_latency_by_volume)
+      volumes[volume] = ToMilliseconds(latency);
   }
   return json;
 }

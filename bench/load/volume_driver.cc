@@ -239,6 +239,8 @@ void VolumeDriver::RecordLatency(const LoadRequest& request,
   context_.latency.AddSample(latency);
   (context_.interval_latencies.*request_class).Record(latency);
   (context_.phase_latencies[request.phase_index].*request_class).Record(latency);
+  Duration& max_latency = max_latency_by_phase_[request.phase_index];
+  max_latency = std::max(max_latency, latency);
 }
 
 void VolumeDriver::RecordFailure(const LoadRequest& request, std::string_view description) {

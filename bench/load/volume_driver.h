@@ -36,6 +36,7 @@ class VolumeDriver {
   bool is_connected() const { return is_connected_; }
   const std::string& last_connection_failure() const { return last_connection_failure_; }
   uint64_t sweep_remaining_bytes() const { return sweep_remaining_bytes_; }
+  const std::map<size_t, Duration>& max_latency_by_phase() const { return max_latency_by_phase_; }
   uint64_t CountOutstandingRequests() const;
   Duration GetMaxOutstandingAge() const;
 
@@ -88,6 +89,7 @@ class VolumeDriver {
   std::string last_connection_failure_;
   uint64_t volume_size_ = 0;  // At the first connection.
 
+  std::map<size_t, Duration> max_latency_by_phase_;
   std::deque<Arrival> backlog_;
   std::deque<LoadRequest> resend_queue_;
   LoadOperation sweep_operation_{};
