@@ -111,4 +111,5 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [The restart of a full server](server-restart.md)
 - [The fleet on real machines](real-fleet.md)
 - [The 2 s at the customer's density](fleet-density.md)
+- [Status while a controller's knowledge is old](status-uncertainty.md)
 - [Duration of the test suite](test-duration.md)

@@ -12,6 +12,8 @@
 
 namespace sidewinder {
 
+class ControllerSession;
+
 // What an operation of the controller works with. Every member is thread-safe.
 struct ControllerContext {
   const ControlPolicy& policy;
@@ -22,6 +24,7 @@ struct ControllerContext {
   ReplicaReserver& reserver;
   const AccessAuthority& access;
   ForeignNodeLog& foreign_nodes;
+  ControllerSession& session;
   std::string actor = kAutomaticActor;  // On whose behalf the operation runs.
 };
 

@@ -12,7 +12,8 @@ Controller::Controller(const std::string& name, const ControlPolicy& policy, Etc
       nodes_(transport, cache_),
       reserver_(cache_, policy.overcommit_ratio),
       access_(std::move(grant_keys), cache_),
-      context_{policy, cache_, store_, restore_detector_, nodes_, reserver_, access_, foreign_nodes_},
+      context_{policy,    cache_,  store_,         restore_detector_, nodes_,
+               reserver_, access_, foreign_nodes_, session_},
       session_(name, etcd_client, cache_, store_),
       leader_loop_(std::bind_front(&ControllerSession::IsLeader, &session_), context_) {}
 

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::chrono::seconds kLeaseTimeToLive = 10s;
 constexpr Duration kRenewalInterval = 1s;
+// A controller that has not renewed its lease for this long has probably stopped.
+constexpr Duration kMaxLeaseAge = 3s;
 constexpr Duration kPublishInterval = 250ms;
 constexpr Duration kMinSampleInterval = 500ms;
 constexpr Duration kMinPauseDuration = 1500ms;
@@ -43,6 +45,7 @@ absl::Status ControllerSession::RecordHeartbeat(const Identity& identity, Durati
   const auto [entry, is_new] = nodes_.try_emplace(key);
   Node& node = entry->second;
   node.expiry_time = current_time + 4 * heartbeat_interval;
+  node.is_confirmed = true;
   if (is_new) {
     thread_.WakeUp();
   } else if (current_time - node.sample_time >= kMinSampleInterval) {
@@ -59,11 +62,50 @@ absl::Status ControllerSession::RecordHeartbeat(const Identity& identity, Durati
 MonotonicTime ControllerSession::DiscountPause() {
   const MonotonicTime current_time = GetMonotonicTime();
   const Duration pause = current_time - std::exchange(last_running_time_, current_time);
-  // After a longer pause, the keys have expired with the lease.
-  if (pause > kMinPauseDuration && pause < kLeaseTimeToLive) {
-    for (auto& [key, node] : nodes_) node.expiry_time += pause;
+  if (pause <= kMinPauseDuration) return current_time;
+  for (auto& [key, node] : nodes_) {
+    node.is_confirmed = false;
+    // After a longer pause, the keys have expired with the lease.
+    if (pause < kLeaseTimeToLive) node.expiry_time += pause;
   }
   return current_time;
+}
+
+std::vector<std::string> ControllerSession::ListCurrentPeers() const {
+  std::vector<std::string> names;
+  for (const auto& [name, peer] : cache_.ReadIndex(std::mem_fn(&FleetIndex::controllers))) {
+    if (name == name_ || peer.record.has_unconfirmed_nodes()) continue;
+    if (peer.record.lease_id() == 0 ||
+        client_.ReadLeaseTimeToLive(peer.record.lease_id()).value_or(0s) >= kLeaseTimeToLive - kMaxLeaseAge)
+      names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<Identity> ControllerSession::ListUnconfirmedNodes() {
+  const std::vector<std::string> peers = ListCurrentPeers();
+  std::vector<Identity> nodes = cache_.ReadIndex([&](const FleetIndex& index) {
+    std::vector<Identity> unconfirmed_nodes;
+    const auto add_nodes = [&](Role role, const auto& presence_counts) {
+      for (const auto& [name, count] : presence_counts) {
+        const Identity node{name, role};
+        if (std::ranges::none_of(peers, [&](const std::string& peer) {
+              return index.GetPresenceKeys(peer).contains(MakePresenceKey(node, peer));
+            }))
+          unconfirmed_nodes.push_back(node);
+      }
+    };
+    add_nodes(Role::kServer, index.topology().server_presence_counts);
+    add_nodes(Role::kHost, index.topology().host_presence_counts);
+    return unconfirmed_nodes;
+  });
+  const std::lock_guard lock(mutex_);
+  DiscountPause();
+  std::erase_if(nodes, [&](const Identity& node) {
+    const auto entry = nodes_.find(MakePresenceKey(node, name_));
+    return entry != nodes_.end() && entry->second.is_confirmed;
+  });
+  return nodes;
 }
 
 std::optional<uint64_t> ControllerSession::GetStoredInstanceId() const {
@@ -174,11 +216,18 @@ absl::Status ControllerSession::PublishController() {
   value.mutable_controller()->set_supports_replica_count(true);
   value.mutable_controller()->set_supports_snapshots(true);
   value.mutable_controller()->set_supports_quorum(true);
+  value.mutable_controller()->set_lease_id(lease_id_);
+  bool has_unconfirmed_nodes = cache_.GetRemainingPresenceDelay() > 0s;
   pb::TrafficRates& traffic = *value.mutable_controller()->mutable_traffic();
   {
     const std::lock_guard lock(mutex_);
-    for (const auto& [key, node] : nodes_) AddTraffic(traffic, node.traffic_rates);
+    DiscountPause();
+    for (const auto& [key, node] : nodes_) {
+      AddTraffic(traffic, node.traffic_rates);
+      has_unconfirmed_nodes |= !node.is_confirmed;
+    }
   }
+  value.mutable_controller()->set_has_unconfirmed_nodes(has_unconfirmed_nodes);
   const etcd::RequestOp operation = MakePutOperation(MakeControllerKey(name_), value, lease_id_);
   if (has_resigned_ || operation.request_put().value() == published_record_) return absl::OkStatus();
   SW_RETURN_IF_ERROR(store_.ApplyOperations({operation}));

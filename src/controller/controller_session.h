@@ -19,6 +19,10 @@ class ControllerSession {
   absl::Status RecordHeartbeat(const Identity& identity, Duration heartbeat_interval,
                                const pb::TrafficRates& traffic_counters);
 
+  // Returns the nodes that count as up only because of a controller that has stopped, or that has had no
+  // heartbeat from them since its start or a pause. Calls etcd.
+  std::vector<Identity> ListUnconfirmedNodes();
+
   bool IsLeader() const;
   // Sets these fields of the ControllerRecord. A leader passes the leadership on if another controller
   // reaches more.
@@ -34,6 +38,7 @@ class ControllerSession {
  private:
   struct Node {
     MonotonicTime expiry_time;
+    bool is_confirmed = true;  // False from a pause of this process until the next heartbeat.
     MonotonicTime sample_time;
     pb::TrafficRates traffic_counters;  // At `sample_time`.
     pb::TrafficRates traffic_rates;
@@ -46,6 +51,8 @@ class ControllerSession {
   // Publishes the controller's key unless it has this process's id, or a running predecessor's.
   absl::Status ClaimName();
   absl::Status PublishController();
+  // Returns the other controllers whose presence keys are current.
+  std::vector<std::string> ListCurrentPeers() const;
   bool HasSubstitute(bool must_reach_every_server) const;
   std::optional<uint64_t> GetStoredInstanceId() const;
   // Returns the current time. Time in which this process did not run expires no node. Requires mutex_.

@@ -4,6 +4,7 @@
 
 #include "base/status_macros.h"
 #include "base/units.h"
+#include "controller/controller_session.h"
 #include "policy/cluster_health.h"
 #include "policy/owner_suspension.h"
 #include "policy/redundancy.h"
@@ -258,10 +259,16 @@ absl::StatusOr<admin::ClusterStatus> FleetView::GetStatus(Freshness freshness) c
   const auto controllers = cache_.ReadIndex(std::mem_fn(&FleetIndex::controllers));
   pb::TrafficRates traffic;
   for (const auto& [name, controller] : controllers) AddTraffic(traffic, controller.record.traffic());
-  admin::ClusterStatus status = SummarizeFleet(
-      cache_.TakeSnapshot(), policy_,
-      {etcd_status, DescribeTraffic(traffic), cache_.ListRefusedEtcdMembers(), foreign_nodes_.ListNodes()});
-  status.set_refreshed(freshness == Freshness::kLive && etcd_status.ok());
+  ControllerObservations observations{etcd_status, DescribeTraffic(traffic), cache_.ListRefusedEtcdMembers(),
+                                      foreign_nodes_.ListNodes()};
+  const bool is_refreshed = freshness == Freshness::kLive && etcd_status.ok();
+  if (is_refreshed) {
+    for (const Identity& node : session_.ListUnconfirmedNodes())
+      observations.unconfirmed_nodes.push_back(node.name);
+  }
+  admin::ClusterStatus status = SummarizeFleet(cache_.TakeSnapshot(), policy_, observations);
+  status.set_refreshed(is_refreshed);
+  status.set_unconfirmed_node_count(observations.unconfirmed_nodes.size());
   status.set_leader(cache_.ReadIndex(std::mem_fn(&FleetIndex::GetLeader)));
   for (const auto& [name, controller] : controllers) {
     status.add_controllers(name);

@@ -25,7 +25,8 @@ class FleetView {
       : policy_(context.policy),
         cache_(context.cache),
         nodes_(context.nodes),
-        foreign_nodes_(context.foreign_nodes) {}
+        foreign_nodes_(context.foreign_nodes),
+        session_(context.session) {}
 
   // Never asks the nodes.
   absl::StatusOr<pb::admin::ClusterStatus> GetStatus(Freshness freshness) const;
@@ -38,6 +39,8 @@ class FleetView {
   absl::StatusOr<pb::admin::ListEventsReply> ListEvents(const pb::admin::ListEventsRequest& request,
                                                         Freshness freshness) const;
 
+  // Returns once a node without a presence key is known to be down. Fails instead of waiting for long.
+  absl::Status WaitForPresence() const;
   // Shows the servers that do not answer now as down. Heartbeats time out only after some seconds, which is
   // too late for a decision about a volume's last replica. Likewise shows the disk of an in-sync replica of
   // `volumes` as stalled unless it completes a probe now.
@@ -54,13 +57,12 @@ class FleetView {
  private:
   // Returns whether the cache is known to be current.
   absl::StatusOr<bool> PrepareCache(Freshness freshness) const;
-  // Returns once a node without a presence key is known to be down. Fails instead of waiting for long.
-  absl::Status WaitForPresence() const;
 
   const ControlPolicy& policy_;
   const FleetCache& cache_;
   NodeClient& nodes_;
   ForeignNodeLog& foreign_nodes_;
+  ControllerSession& session_;
 };
 
 }  // namespace sidewinder

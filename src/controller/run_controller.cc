@@ -38,6 +38,10 @@ DashboardSource MakeDashboardSource(const FleetView& view, const FleetCache& cac
                   return volume ? DescribeSnapshots(*volume, index.topology())
                                 : std::vector<pb::admin::Snapshot>();
                 });
+              },
+          .wait_for_start =
+              [&] {
+                if (cache.CheckReady().ok()) view.WaitForPresence().IgnoreError();
               }};
 }
 

@@ -142,12 +142,14 @@ class QueryHandler {
 
   void ServeSnapshot(const httplib::Request& request, httplib::Response& response) {
     const std::string name = request.get_param_value("volume");
+    source_.wait_for_start();
     SendResponse(snapshots_.GetResponse(name, [&] { return BuildSnapshot(source_, name); }), response);
   }
 
   void ServeVolumeList(const httplib::Request& request, httplib::Response& response) {
     const absl::StatusOr<admin::ListVolumesRequest> filter = ParseVolumeFilter(request);
     if (!filter.ok()) return SendResponse({.json = filter.status()}, response);
+    source_.wait_for_start();
     const bool asks_all_hosts =
         IsSortedByActivity(*filter) && filter->host().empty() && filter->server().empty();
     ResponseCache& cache = asks_all_hosts ? fleet_activity_lists_ : other_lists_;

@@ -28,6 +28,8 @@ struct DashboardSource {
   std::function<absl::StatusOr<pb::admin::Volume>(const std::string& name)> get_volume;
   std::function<std::vector<pb::admin::Snapshot>(const std::string& volume)> list_snapshots =
       [](const std::string&) { return std::vector<pb::admin::Snapshot>(); };
+  // Blocks while the controller starts. That is no cost of a query, so it does not lengthen its caching.
+  std::function<void()> wait_for_start = [] {};
 };
 
 // Reads "dashboard_address" and "dashboard_credentials_file".

@@ -6,6 +6,7 @@ const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
 const CHART_SAMPLE_COUNT = 60;
 const MAX_SNAPSHOT_AGE_MS = 5000;
+const MAX_SHOWN_MOVE_COUNT = 20;
 const TYPING_DELAY_MS = 200;
 const LATENCY_FIELDS = {
   median: "median_latency_microseconds",
@@ -137,6 +138,8 @@ function renderFreshness() {
       message += `This page is out of date: it shows the state at ${time}.`;
     } else if (!shownStatus.refreshed) {
       message = "etcd does not work, so this page may be out of date.";
+    } else if (shownStatus.unconfirmed_node_count > 0) {
+      message = "A controller has stopped or paused, so this page may be out of date.";
     }
   }
   setContent("error", message || filterError);
@@ -183,19 +186,22 @@ function renderLatency() {
   }));
 }
 
+const getDiskFilters = (server, disk) => ({server, disk, state: "all", sort: "iops"});
 const countUnhealthyDisks = (server) => server.disks.filter((disk) => disk.state !== "up").length;
 
 function createServerCard(server) {
-  const disks = server.disks.map((disk) => createElement("span", {
+  const disks = server.disks.map((disk) => createElement("a", {
     className: `disk ${disk.state}`,
+    href: `#${new URLSearchParams(getDiskFilters(server.name, disk.index))}`,
     title: `disk ${disk.index}: ${disk.state}, ${disk.replica_count} replicas`,
+    tabIndex: -1,  // A fleet has thousands. The form has the same filter.
   }));
   const summary = countUnhealthyDisks(server) > 0 ?
       `${countUnhealthyDisks(server)} of ${disks.length} disks not up` :
       `${formatCount(server.replica_count)} replicas, ${formatSize(server.allocated_bytes)}`;
   const href = `#${new URLSearchParams({server: server.name, state: "all"})}`;
-  return createElement("a", {className: `server ${server.state}`, href, key: server.name},
-      createRow(server.name, createState(server.state)), createElement("div", {className: "disks"}, disks),
+  return createElement("div", {className: `server ${server.state}`, key: server.name},
+      createRow(server.name, createState(server.state), href), createElement("div", {className: "disks"}, disks),
       createNote(summary + (server.draining ? ", draining" : "")));
 }
 
@@ -220,7 +226,7 @@ function createVolumeProgress(volume) {
 
 const listReplicaFlags = (replica) => REPLICA_FLAGS.filter((flag) => replica[flag]);
 const createDiskLink = (replica) =>
-  createLink(`${replica.server}/${replica.disk}`, {server: replica.server, disk: replica.disk, state: "all", sort: "iops"});
+  createLink(`${replica.server}/${replica.disk}`, getDiskFilters(replica.server, replica.disk));
 const createHostLink = ({attachment}) => attachment ? createLink(attachment.host, {host: attachment.host, state: "all"}) : "–";
 
 function createActivityCells(activity) {
@@ -292,6 +298,41 @@ function createSnapshotTable(snapshots) {
   ]);
 }
 
+function formatRanges({total_bytes: totalBytes, ranges}) {
+  return `${formatSize(totalBytes)}, from byte ${formatCount(ranges[0]?.offset ?? 0)}`;
+}
+
+function createOptionalRows(volume) {
+  const limits = [
+    volume.iops_limit > 0 && `${formatCount(volume.iops_limit)} IOPS`,
+    volume.bytes_per_second_limit > 0 && `${formatSize(volume.bytes_per_second_limit)}/s`,
+  ].filter(Boolean);
+  const rows = {
+    "unreadable on every replica": volume.unreadable?.total_bytes > 0 && formatRanges(volume.unreadable),
+    "different between replicas": volume.mismatched?.total_bytes > 0 && formatRanges(volume.mismatched),
+    "standby": volume.standby && createHostLink({attachment: volume.standby}),
+    "block device": volume.attachment?.device_error || volume.attachment?.device_path,
+    "limits": limits.join(", "),
+    "fencing": volume.fencing === volume.effective_fencing ? volume.fencing : `${volume.effective_fencing}, changing to ${volume.fencing}`,
+    "unfinished revert": volume.revert_error || volume.revert_snapshot,
+  };
+  return Object.entries(rows).filter(([, value]) => value).map(([label, value]) => createRow(label, value));
+}
+
+function renderMoves({moves, automatic_moves_paused: isPaused}) {
+  document.getElementById("moves-view").hidden ||= moves.length === 0 && !isPaused;
+  setContent("moves-title", `Moves (${formatCount(moves.length)})${isPaused ? ": automatic moves are paused" : ""}`);
+  const headings = ["Volume", "From", "To", "Remaining", "Reason"];
+  const getKey = (move) => `${move.volume}/${move.to_server}`;
+  setContent("moves", createTable(headings, moves.slice(0, MAX_SHOWN_MOVE_COUNT), getKey, (move) => [
+    createLink(move.volume, {volume: move.volume}),
+    move.from_server ? createDiskLink({server: move.from_server, disk: move.from_disk}) : "–",
+    createDiskLink({server: move.to_server, disk: move.to_disk}),
+    formatSize(move.remaining_bytes),
+    move.reason,
+  ]));
+}
+
 function renderVolume(name, volume) {
   setContent("volume-title", `Volume ${name}`, createLink("Back to the overview", {}));
   if (!volume) return setContent("volume", createNote("This volume does not exist."));
@@ -301,6 +342,7 @@ function renderVolume(name, volume) {
       createRow("size", formatSize(volume.size_bytes)),
       createRow("replicas", formatCount(volume.replica_count)),
       createRow("host", createHostLink(volume)),
+      createOptionalRows(volume),
       createRow("ejections", formatCount(volume.ejection_count)),
       volume.activity ? createActivityRows(volume.activity) : "");
   setContent("volume", details,
@@ -330,6 +372,7 @@ function renderSnapshot(snapshot) {
   if (volumeName) return renderVolume(volumeName, snapshot.volume);
   renderTotals(snapshot.status);
   renderServers(snapshot.servers);
+  renderMoves(snapshot.status);
 }
 
 // An invalid filter says nothing about the cluster, so the rest of the page stays current.

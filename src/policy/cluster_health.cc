@@ -46,6 +46,7 @@ enum Check {
   kRestoreSearchPending,
   kEtcdRestartUnconfirmed,
   kEtcdUnavailable,
+  kNodesUnconfirmed,
   kForeignEtcdMember,
   kForeignNode,
   kForeignDisk,
@@ -117,6 +118,9 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "start the server, or run `controller confirm-etcd` if etcd's data was not replaced by a copy"},
     {"ETCD_UNAVAILABLE", HealthCheck::WARNING, "etcd does not answer, so attaches, rejoins and repairs wait",
      "restore a majority of the etcd members"},
+    {"NODES_UNCONFIRMED", HealthCheck::WARNING,
+     "nodes whose controller has stopped or paused, so that this status may be out of date",
+     "wait up to 10 s, until each has reached a controller or counts as down"},
     {"FOREIGN_ETCD_MEMBER", HealthCheck::WARNING, "etcd endpoints of another cluster, which are not used",
      "add the member to this cluster's etcd again, or correct etcd_endpoints"},
     {"FOREIGN_NODE", HealthCheck::WARNING, "nodes of another cluster, which are refused",
@@ -401,6 +405,8 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
                  kGuestIoDelayed);
   for (const std::string& member : observations.foreign_etcd_members)
     findings.AddIf(true, kForeignEtcdMember, member);
+  for (const std::string& node : observations.unconfirmed_nodes)
+    findings.AddIf(true, kNodesUnconfirmed, node);
   for (const std::string& node : observations.foreign_nodes) findings.AddIf(true, kForeignNode, node);
   if (topology.cluster.cluster_id() != 0)
     status.set_cluster_id(FormatClusterId(topology.cluster.cluster_id()));

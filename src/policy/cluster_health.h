@@ -17,6 +17,7 @@ struct ControllerObservations {
   pb::admin::Traffic traffic;
   std::vector<std::string> foreign_etcd_members;
   std::vector<std::string> foreign_nodes;
+  std::vector<std::string> unconfirmed_nodes;
 };
 
 // Fills the counts, the capacity, the traffic and the health checks.

@@ -161,6 +161,41 @@ def test_volume_with_an_unreadable_sector_is_listed_as_not_healthy(browser, star
     wait_for_text(browser, "volumes-title", "not healthy (1)")
     browser.execute_script("location.hash = 'volume=vol0'")
     wait_for_text(browser, "volume", "degraded")
+    wait_for_text(browser, "volume", "unreadable on every replica")
+
+
+def test_dashboard_shows_settings_and_moves_and_filters_by_a_disk(browser, start_cluster):
+    cluster = start_cluster(servers=3, hosts=2)
+    uri = cluster.create_attached_volumes(1, "1G", lambda index: ["server0", "server1"])["vol0"]
+    with connect_nbd(uri) as client:
+        client.pwrite(b"d" * 32 * 2**20, 0)  # Its move outlasts several refreshes of the page.
+    cluster.run("volume", "limit", "vol0", "--iops", 1500)
+    cluster.run("volume", "attach", "vol0", "--host", "host1", "--standby")
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "servers", "server1")
+    browser.find_element("css selector", "#servers .disk").click()
+    assert "server=server0&disk=0" in browser.current_url
+    browser.execute_script("location.hash = 'volume=vol0'")
+    for text in ("1,500 IOPS", "standby", "host1", "fencing"):
+        wait_for_text(browser, "volume", text)
+    cluster.run("volume", "detach", "vol0", "--host", "host1")
+    cluster.run("fault", "slow", "server2", "--median", "300ms", "--p99", "300ms")
+    browser.execute_script("location.hash = ''")
+    cluster.run("server", "drain", "server0")
+    wait_for_text(browser, "moves", "vol0")
+
+
+def test_page_stays_current_after_a_restart_that_waits_for_a_silent_server(browser, cluster):
+    open_dashboard(browser, cluster)
+    cluster.run("cluster", "kill", "controller0", "server0")
+    wait_for_text(browser, "health", "unknown")
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.run, "cluster", "start", "controller0")
+        wait_for_text(browser, "health", "warning")
+    end_time = time.monotonic() + 6
+    while time.monotonic() < end_time:
+        assert browser.title == "Sidewinder: warning"
+        time.sleep(0.2)
 
 
 def test_restarted_controller_never_shows_a_silent_server_as_up(cluster):

@@ -205,3 +205,39 @@ def test_full_file_system_is_not_reported_as_a_failed_disk(start_cluster, exit_s
     assert codes == {"BACKING_STORE_FULL"}
     (data_directory / "filler").unlink()
     wait_until(lambda: not list_check_codes(cluster))
+
+
+def wait_for_status_with_nodes_down(cluster, max_confident_seconds):
+    """Until both paused servers count as down, every status after `max_confident_seconds` must say so."""
+    start_time = time.monotonic()
+
+    def are_servers_down():
+        age = time.monotonic() - start_time
+        status = cluster.run_json("status")
+        if status["down_server_count"] < 2 and status["refreshed"] and age >= max_confident_seconds:
+            assert "NODES_UNCONFIRMED" in {check["code"] for check in status["checks"]}, age
+        return status["down_server_count"] == 2
+
+    wait_until(are_servers_down)
+    wait_until(lambda: "NODES_UNCONFIRMED" not in list_check_codes(cluster))
+
+
+def test_nodes_of_a_killed_controller_are_unconfirmed(start_cluster):
+    cluster = start_cluster(servers=2, controllers=2)
+    cluster.run("cluster", "stop", "controller1")
+    wait_until(lambda: not list_check_codes(cluster))
+    cluster.run("cluster", "start", "controller1")
+    wait_until(lambda: not list_check_codes(cluster))
+    cluster.run("cluster", "kill", "controller0")
+    cluster.run("cluster", "pause", "server0", "server1")
+    wait_for_status_with_nodes_down(cluster, max_confident_seconds=4.5)
+
+
+def test_nodes_of_a_resumed_controller_are_unconfirmed(start_cluster):
+    cluster = start_cluster(servers=2)
+    cluster.run("cluster", "pause", "server0", "server1")
+    time.sleep(0.3)  # The last heartbeats arrive before the controller's pause.
+    cluster.run("cluster", "pause", "controller0")
+    time.sleep(4)
+    cluster.run("cluster", "resume", "controller0")
+    wait_for_status_with_nodes_down(cluster, max_confident_seconds=0)

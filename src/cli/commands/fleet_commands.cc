@@ -23,7 +23,9 @@ constexpr Duration kEventPollInterval = 250ms;
 std::vector<TableRow> FormatHealthRows(const Arguments& arguments, const admin::ClusterStatus& status) {
   std::vector<TableRow> rows = {
       {"health:", FormatState(arguments, admin::HealthCheck::Severity_Name(status.health())) +
-                      (status.refreshed() ? "" : " (not refreshed)")}};
+                      (!status.refreshed()                   ? " (not refreshed)"
+                       : status.unconfirmed_node_count() > 0 ? " (uncertain)"
+                                                             : "")}};
   for (const admin::HealthCheck& check : status.checks()) {
     rows.push_back({"", fmt::format("{}: {}", check.code(), check.message())});
     if (!check.action().empty()) rows.push_back({"", "  action: " + check.action()});
@@ -104,6 +106,8 @@ absl::StatusOr<Progress> GetResyncProgress(AdminClient& client) {
   SW_ASSIGN_OR_RETURN(const auto status, client.Call(&AdminStub::GetStatus, {}));
   if (status.is_search_pending())
     return Progress{false, 0, "etcd was restored, and not every server is searched"};
+  if (status.unconfirmed_node_count() > 0)
+    return Progress{false, 0, fmt::format("{} nodes are unconfirmed", status.unconfirmed_node_count())};
   const uint32_t unhealthy_count =
       status.volume_count() - status.healthy_volume_count() - status.damaged_volume_count();
   return Progress{status.refreshed() && unhealthy_count == 0 && status.moving_volume_count() == 0,

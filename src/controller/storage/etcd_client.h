@@ -44,6 +44,8 @@ class EtcdClient {
   virtual absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live) = 0;
   // Returns false if the lease has expired.
   virtual absl::StatusOr<bool> RenewLease(int64_t lease_id) = 0;
+  // Rounds down. Not positive if the lease has expired.
+  virtual absl::StatusOr<std::chrono::seconds> ReadLeaseTimeToLive(int64_t lease_id) = 0;
 
   // How often etcd's revision has gone backwards, which proves a restore. The call that notices it fails.
   virtual uint64_t GetRegressionCount() const = 0;

@@ -195,7 +195,7 @@ absl::StatusOr<int64_t> GrpcEtcdClient::GrantLease(std::chrono::seconds time_to_
 }
 
 absl::StatusOr<bool> GrpcEtcdClient::RenewLease(int64_t lease_id) {
-  etcd::LeaseKeepAliveRequest request;
+  etcd::LeaseRequest request;
   request.set_id(lease_id);
   etcd::LeaseResponse response;
   const absl::Status status =
@@ -206,6 +206,14 @@ absl::StatusOr<bool> GrpcEtcdClient::RenewLease(int64_t lease_id) {
       });
   if (!status.ok()) return ConvertError(status);
   return response.ttl_seconds() > 0;
+}
+
+absl::StatusOr<std::chrono::seconds> GrpcEtcdClient::ReadLeaseTimeToLive(int64_t lease_id) {
+  etcd::LeaseRequest request;
+  request.set_id(lease_id);
+  const auto response = members_->Call(&etcd::Lease::Stub::LeaseTimeToLive, request, kDefaultTimeout);
+  if (!response.ok()) return ConvertError(response.status());
+  return std::chrono::seconds(response->ttl_seconds());
 }
 
 void GrpcEtcdClient::CancelCalls() {

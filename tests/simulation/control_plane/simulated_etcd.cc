@@ -122,6 +122,12 @@ bool SimulatedEtcd::RenewLease(int64_t lease_id) {
   return content_.lease_lifetimes.contains(lease_id);
 }
 
+std::chrono::seconds SimulatedEtcd::GetLeaseTimeToLive(int64_t lease_id) {
+  const auto lease = content_.lease_lifetimes.find(lease_id);
+  if (lease == content_.lease_lifetimes.end()) return -1s;
+  return std::chrono::floor<std::chrono::seconds>(lease->second - lease_ages_[lease_id]);
+}
+
 void SimulatedEtcd::AdvanceTime(Duration elapsed_time) {
   for (const auto& [lease_id, lifetime] : std::map(content_.lease_lifetimes)) {
     lease_ages_[lease_id] += elapsed_time;

@@ -47,6 +47,7 @@ class SimulatedEtcd {
   int64_t GrantLease(Duration lifetime);
   // Returns false if the lease has expired.
   bool RenewLease(int64_t lease_id);
+  std::chrono::seconds GetLeaseTimeToLive(int64_t lease_id);
   // Ages the leases, and deletes the keys of those that expire.
   void AdvanceTime(Duration elapsed_time);
 

@@ -54,6 +54,10 @@ absl::StatusOr<bool> SimulatedEtcdClient::RenewLease(int64_t lease_id) {
   return CallServer([&] { return server_.RenewLease(lease_id); });
 }
 
+absl::StatusOr<std::chrono::seconds> SimulatedEtcdClient::ReadLeaseTimeToLive(int64_t lease_id) {
+  return CallServer([&] { return server_.GetLeaseTimeToLive(lease_id); });
+}
+
 void SimulatedEtcdClient::QueueChanges(const etcd::WatchResponse& changes) {
   queued_changes_.push_back({changes, environment_.GetMonotonicTime() + link_.draw_delay()});
   if (wake_watcher_) std::exchange(wake_watcher_, nullptr)(absl::OkStatus());

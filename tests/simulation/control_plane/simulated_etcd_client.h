@@ -35,6 +35,7 @@ class SimulatedEtcdClient final : public EtcdClient {
   absl::StatusOr<etcd::StatusResponse> ReadRaftStatus(int64_t min_revision) override;
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live) override;
   absl::StatusOr<bool> RenewLease(int64_t lease_id) override;
+  absl::StatusOr<std::chrono::seconds> ReadLeaseTimeToLive(int64_t lease_id) override;
   uint64_t GetRegressionCount() const override { return 0; }  // A restore also restarts the controller.
 
  private:
