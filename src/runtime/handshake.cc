@@ -55,10 +55,13 @@ Handshake::StepResult Handshake::Continue() {
 
 Handshake::StepResult Handshake::ContinueTls() {
   if (tls_context_ == nullptr || result_.socket.tls) return std::nullopt;
-  if (!tls_session_) tls_session_ = tls_context_->CreateSession(GetDescriptor(), IsClient());
+  if (!tls_session_)
+    tls_session_ =
+        tls_context_->CreateSession(GetDescriptor(), IsClient(), IsClient() ? endpoint_->server : "");
   if (StepResult step = tls_session_->ContinueHandshake(); !step.ok() || step->has_value()) return step;
   const PeerCertificate peer = tls_session_->GetPeer();
   SW_RETURN_IF_ERROR(AuthorizePeer(peer));
+  tls_session_->StoreResumptionKey();
   result_.peer_name = peer.name;
   result_.socket.revocation_watch = GetRevocationList().WatchPeer(
       peer, [descriptor = GetDescriptor()] { shutdown(descriptor, SHUT_RDWR); });

@@ -48,7 +48,7 @@ absl::StatusOr<std::shared_ptr<SSL_CTX>> LoadContext(const TlsFilePaths& paths) 
 
 absl::StatusOr<std::unique_ptr<TlsContext>> TlsContext::Create(const TransportOptions& options) {
   if (!options.tls) return nullptr;
-  std::unique_ptr<TlsContext> context(new TlsContext(*options.tls));
+  std::unique_ptr<TlsContext> context(new TlsContext(options));
   SW_RETURN_IF_ERROR(context->ReloadIfChanged());
   return context;
 }
@@ -62,12 +62,15 @@ absl::Status TlsContext::ReloadIfChanged() {
   return absl::OkStatus();
 }
 
-std::unique_ptr<TlsSession> TlsContext::CreateSession(int socket, bool is_client) {
+std::unique_ptr<TlsSession> TlsContext::CreateSession(int socket, bool is_client,
+                                                      const std::string& server_name) {
   const absl::Status status = ReloadIfChanged();
   if (!status.ok() && status != reload_status_)
     spdlog::warn("keeping the previous TLS credentials: {}", std::string(status.message()));
   reload_status_ = status;
-  return std::make_unique<TlsSession>(*context_, socket, is_client);
+  return std::make_unique<TlsSession>(
+      *context_, socket, is_client,
+      TlsSession::Resumption{resumption_cache_.get(), file_versions_, server_name});
 }
 
 }  // namespace sidewinder

@@ -30,9 +30,19 @@ void TlsSession::ConfigureContext(SSL_CTX& context) {
   SSL_CTX_set_keylog_callback(&context, StoreSecret);
 }
 
-TlsSession::TlsSession(SSL_CTX& context, int socket, bool is_client) : ssl_(SSL_new(&context)) {
+TlsSession::TlsSession(SSL_CTX& context, int socket, bool is_client, Resumption resumption)
+    : ssl_(SSL_new(&context)), resumption_(std::move(resumption)) {
   SW_CHECK(ssl_ != nullptr && SSL_set_fd(ssl_, socket) == 1 && SSL_set_app_data(ssl_, this) == 1);
   is_client ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
+  if (resumption_.cache == nullptr) return;
+  if (is_client) {
+    SSL_set_psk_use_session_callback(ssl_, OfferKey);
+  } else {
+    // A server that verifies its clients resumes nothing without a context.
+    constexpr uint8_t kSessionContext = 1;
+    SW_CHECK(SSL_set_session_id_context(ssl_, &kSessionContext, 1) == 1);
+    SSL_set_psk_find_session_callback(ssl_, AcceptKey);
+  }
 }
 
 TlsSession::~TlsSession() { SSL_free(ssl_); }
@@ -49,7 +59,63 @@ TlsSession::StepResult TlsSession::ContinueHandshake() {
       fmt::format("{}: {}", message, X509_verify_cert_error_string(verify_result)));
 }
 
-PeerCertificate TlsSession::GetPeer() const { return DescribeCertificate(*SSL_get0_peer_certificate(ssl_)); }
+bool TlsSession::IsResumed() const { return SSL_session_reused(ssl_) == 1; }
+
+PeerCertificate TlsSession::GetPeer() const {
+  if (!IsResumed()) return DescribeCertificate(*SSL_get0_peer_certificate(ssl_));
+  SW_CHECK(key_ != nullptr);  // No node issues tickets.
+  return key_->peer;
+}
+
+void TlsSession::StoreResumptionKey() {
+  if (resumption_.cache == nullptr || IsResumed()) return;
+  constexpr std::string_view kLabel = "EXPERIMENTAL sidewinder resumption";
+  ResumptionKey key{.peer = GetPeer()};
+  std::array<uint8_t, 2 * sizeof(key.secret)> bytes{};
+  SW_CHECK(SSL_export_keying_material(ssl_, bytes.data(), bytes.size(), kLabel.data(), kLabel.size(), nullptr,
+                                      0, /*use_context=*/0) == 1);
+  std::copy_n(bytes.begin(), key.secret.size(), key.secret.begin());
+  key.identity.assign(bytes.begin() + key.secret.size(), bytes.end());
+  const std::string name = GetKeyName(key.identity);
+  resumption_.cache->StoreKey(name, std::move(key), key_.get(), std::chrono::steady_clock::now());
+}
+
+std::string TlsSession::GetKeyName(std::string_view identity) const {
+  return SSL_is_server(ssl_)
+             ? fmt::format("{}identity={}", resumption_.credentials_version, identity)
+             : fmt::format("{}server={}", resumption_.credentials_version, resumption_.server_name);
+}
+
+SSL_SESSION* TlsSession::LoadKey(std::string_view identity) {
+  auto key = resumption_.cache->FindKey(GetKeyName(identity), std::chrono::steady_clock::now());
+  if (key == nullptr) return nullptr;
+  key_ = std::move(key);
+  constexpr uint8_t kCipherSuiteId[] = {0x13, 0x01};  // TLS_AES_128_GCM_SHA256.
+  SSL_SESSION* session = SSL_SESSION_new();
+  SW_CHECK(session != nullptr &&
+           SSL_SESSION_set1_master_key(session, key_->secret.data(), key_->secret.size()) == 1 &&
+           SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl_, kCipherSuiteId)) == 1 &&
+           SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+  return session;
+}
+
+int TlsSession::OfferKey(SSL* ssl, const EVP_MD* /*digest*/, const uint8_t** identity, size_t* size,
+                         SSL_SESSION** output) {
+  TlsSession& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+  *output = session.LoadKey({});
+  if (*output != nullptr) {
+    *identity = reinterpret_cast<const uint8_t*>(session.key_->identity.data());
+    *size = session.key_->identity.size();
+  }
+  return 1;
+}
+
+// OpenSSL selects the first identity that has a key, and fails unless the client proves that key.
+int TlsSession::AcceptKey(SSL* ssl, const uint8_t* identity, size_t size, SSL_SESSION** output) {
+  *output = static_cast<TlsSession*>(SSL_get_app_data(ssl))
+                ->LoadKey({reinterpret_cast<const char*>(identity), size});
+  return 1;
+}
 
 // The line is "LABEL CLIENT_RANDOM SECRET", with the last two in hexadecimal.
 void TlsSession::StoreSecret(const SSL* ssl, const char* key_log_line) {

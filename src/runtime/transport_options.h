@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "runtime/address_cache.h"
+#include "runtime/resumption_cache.h"
 
 namespace sidewinder {
 
@@ -20,6 +21,7 @@ struct TransportOptions {
   // Covers name resolution, the TCP and TLS handshakes, and the disk id.
   Duration handshake_timeout = 10s;
   std::shared_ptr<AddressCache> address_cache = std::make_shared<AddressCache>();  // For a client.
+  std::shared_ptr<ResumptionCache> resumption_cache = std::make_shared<ResumptionCache>();
 };
 
 }  // namespace sidewinder

@@ -226,7 +226,7 @@ TEST_F(TransportTest, ListenerRefusesAClientWithoutACertificate) {
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   TlsSession::ConfigureContext(*context);
   FileDescriptor socket = ConnectRawSocket();
-  TlsSession session(*context, socket.get(), /*is_client=*/true);
+  TlsSession session(*context, socket.get(), /*is_client=*/true, {});
   ASSERT_TRUE(loop_.RunUntil([&] { return !session.ContinueHandshake().value(); }));
   RecordingPeer client(CreateSocketConnection(*loop_, {std::move(socket), session.TakeRecordLayer()}));
   EXPECT_THAT(WaitForClose(client), HasSubstr(fmt::format("alert={}", SSL_AD_CERTIFICATE_REQUIRED)));
@@ -270,6 +270,21 @@ TEST_F(TransportTest, UsesRenewedFilesOnceTheyAreConsistent) {
   Connect();
   Accept();
   EXPECT_EQ(last_peer_.node_name, "renewed");
+}
+
+TEST_F(TransportTest, ResumedConnectionNamesItsPeerUntilItsRevocation) {
+  Start(IssueServerFiles(), IssueHostFiles());
+  for (int count = 0; count < 3; ++count) {
+    last_peer_ = {};
+    Connect().Send("request");
+    RecordingPeer& server = Accept();
+    EXPECT_TRUE(loop_.RunUntil([&] { return server.received == "request"; }));
+    EXPECT_EQ(last_peer_.node_name, "host0");
+  }
+  GetRevocationList().Replace(1, {MakeNodeSubject("host", "host0")});
+  WaitForClose(Connect());
+  GetRevocationList().Replace(0, {});
+  EXPECT_EQ(servers_.size(), 3);
 }
 
 TEST_F(TransportTest, NamesAMissingFile) {
