@@ -64,6 +64,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [A design for overload control with half the code](overload-redesign.md)
 - [Four rules for ejection](ejection-rules.md)
 - [One model of a device, and one fair queue](device-model.md)
+- [The base latency under pauses and after an overload](base-latency.md)
 - [Repairing damaged data](damage-repair.md)
 - [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)
@@ -109,6 +110,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Load generator](load-generator.md)
 - [Mass freeze and burst: first runs and bottlenecks](scale-benchmarks.md)
 - [The restart of a full server](server-restart.md)
+- [The restart of a host with 300 volumes](host-restart.md)
 - [The fleet on real machines](real-fleet.md)
 - [The 2 s at the customer's density](fleet-density.md)
 - [Status while a controller's knowledge is old](status-uncertainty.md)

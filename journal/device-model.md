@@ -132,7 +132,6 @@ A wrong guess: steps of `fault slow` up to a constant 900 ms seemed to show fals
 - A step to a long latency directly after seconds of saturation is learned only at a drain, up to 3 s later.
 - A disk that takes over 50 ms per write sends no capacity probes, so only its guests can show that it is the faster replica.
 
-## Open: a latency step during short pauses
+## Later
 
-`test_constant_latency_after_short_pauses` waited 4.2 s in a full test run. In alternating series of 16 at a time, on two cores each, it failed 2 of 48 runs with this model (3.6 s), and 0 of 48 at 7baa88f.
-Eight more runs on four cores each passed. The cause is not diagnosed. The test keeps its limits and is an expected failure.
+[Two regressions and a deleted test](base-latency.md) changed the base latency again.

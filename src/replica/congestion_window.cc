@@ -22,6 +22,7 @@ constexpr double kMaxSilentWindow = 512 * kInitialWindow;
 // A fall of the load to the first ratio can prove a queue, and to the second refute it.
 constexpr double kProvingLoadRatio = 0.8;
 constexpr double kRefutingLoadRatio = 0.6;
+constexpr double kMaxUnqueuedFraction = 0.625;  // Of a latency that counts as a queue.
 // In cost per second. A load that implies a lower rate is no queue, and too small for a test.
 constexpr double kMinDeviceRate = 28 * kOperationCost;
 // Drains start at multiples of this, so that all disks of a machine empty a shared queue together.
@@ -101,7 +102,13 @@ CongestionWindow::Operation CongestionWindow::StartOperation(uint64_t cost) {
   if (cost == 0) return {.start_time = GetTime()};
   if (GetLoad() == 0) busy_time_ = GetTime();
   loads_[0] += cost;
-  return {++last_number_, cost, GetLoad(), shared_queue_.load += cost, generation_, GetTime()};
+  return {++last_number_,
+          cost,
+          GetLoad(),
+          shared_queue_.load += cost,
+          generation_,
+          GetTime(),
+          clock_.GetReading().cpu_wait};
 }
 
 void CongestionWindow::RemoveLoad(const Operation& operation) {
@@ -116,7 +123,7 @@ void CongestionWindow::RemoveLoad(const Operation& operation) {
   shared_queue_.load -= old_load - GetLoad();
 }
 
-void CongestionWindow::UpdateAverages(const Operation& operation) {
+void CongestionWindow::UpdateAverages(const Operation& operation, Duration cpu_wait) {
   const Duration latency = GetTime() - operation.start_time;
   const double count =
       std::max(kMinAveragedCount, std::min<double>(operation.load, mean_load_) / kOperationCost / 4);
@@ -132,32 +139,33 @@ void CongestionWindow::UpdateAverages(const Operation& operation) {
   }
   last_latency_ = latency;
   latency_ += Scale(latency - latency_, weight);
+  wall_latency_ += Scale(latency + cpu_wait - wall_latency_, weight);
   mean_load_ += (operation.load - mean_load_) * weight;
   mean_server_load_ += (operation.server_load - mean_server_load_) * weight;
-  const Duration reordering =
-      std::min(latest_start_time_ - operation.start_time, 2 * kMaxReorderingAllowance);
+  const Duration reordering = std::min(latency - head_latency_, 2 * kMaxReorderingAllowance);
   reordering_ += Scale(reordering - reordering_, std::min(weight, 1 / kMinAveragedCount) / 2);
 }
 
-void CongestionWindow::UpdateBaseLatency() {
-  const Duration silence = GetSilence();
+void CongestionWindow::UpdateBaseLatency(Duration silence, Duration cpu_wait) {
   const bool is_step = !HasStandingQueue() && silence > GetTargetLatency() * (HasProvenQueue() ? 1.5 : 1);
   if (is_step) {
     resume_time_ = GetTime();
     latency_ = std::max(latency_, std::min(silence, last_latency_));
+    wall_latency_ = std::max(wall_latency_, latency_ + cpu_wait);
     saturation_time_ = proof_time_ = drain_end_time_ = {};
   }
   if (is_step || !(IsSaturated() || HasProvenQueue())) {
-    base_latency_ = std::max(base_latency_, silence);
+    base_latency_ = std::max(base_latency_, is_step ? silence + cpu_wait : silence);
     // The window that has opened during the silence must not close at the first completion.
     if (is_step || silence > 4 * kTargetQueueDelay) credit_ = std::max<double>(credit_, GetLoad());
   }
-  base_latency_ = std::min({base_latency_, latency_, kMaxBaseLatency});
+  base_latency_ = std::min({base_latency_, wall_latency_, kMaxBaseLatency});
 }
 
-// Halfway between the latency that `queue_sample_` predicts for a queue at the present load, and for none.
+// Returns the latency of which kMaxUnqueuedFraction would remain at no load, on a line from `queue_sample_`.
 Duration CongestionWindow::GetUndecidedLatency() const {
-  return Scale(queue_sample_.latency, (1 + mean_server_load_ / queue_sample_.server_load) / 2);
+  const double load_ratio = mean_server_load_ / queue_sample_.server_load;
+  return Scale(queue_sample_.latency, load_ratio / (1 - kMaxUnqueuedFraction * (1 - load_ratio)));
 }
 
 // A queue's latency is proportional to its load. If less load takes as long, the base latency has risen.
@@ -217,7 +225,7 @@ void CongestionWindow::StartDrainIfDue() {
   const CpuWaitClock::Reading current = clock_.GetReading();
   const int64_t interval_number = current.time.time_since_epoch() / kDrainInterval;
   if (std::exchange(drain_interval_number_, interval_number) == interval_number || !IsSaturated() ||
-      latency_ < GetTargetLatency() / 2)
+      GetQueueLatency() < GetTargetLatency() / 2)
     return;
   CountRareBranch("replica.device_queue_drained");
   drain_end_time_ = GetTime() - current.time.time_since_epoch() % kDrainInterval +
@@ -259,9 +267,13 @@ bool CongestionWindow::FinishOperation(const Operation& operation) {
   const MonotonicTime current_time = GetTime();
   credit_ = GetCredit();
   RemoveLoad(operation);
-  UpdateAverages(operation);
+  // Too low a base latency closes the window on a slow device, and too high a one lengthens a queue.
+  const Duration cpu_wait = IsSaturated() ? 0s : clock_.GetReading().cpu_wait - operation.start_cpu_wait;
+  // At a constant latency, operations that have started together also complete together.
+  const bool ends_silence = operation.start_time != latest_start_time_;
+  UpdateAverages(operation, cpu_wait);
   if (GetQueueLatency() > GetTargetLatency()) TestQueue(operation);
-  UpdateBaseLatency();
+  UpdateBaseLatency(ends_silence ? GetSilence() : 0s, cpu_wait);
   busy_time_ = completion_time_ = current_time;
   if (GetQueueLatency() > GetTargetLatency()) saturation_time_ = current_time;
   RecordProof(operation);

@@ -46,6 +46,7 @@ class CongestionWindow {
     uint64_t server_load = 0;
     uint64_t generation = 0;
     MonotonicTime start_time;  // In running time.
+    Duration start_cpu_wait{};
   };
 
   CongestionWindow(const CpuWaitClock& clock, SharedQueue& shared_queue, size_t disk_count);
@@ -89,8 +90,8 @@ class CongestionWindow {
   void ShareProgress(MonotonicTime start_time) const;
   void PublishCompletion(MonotonicTime start_time, SharedQueue::Completion& completion) const;
   void RemoveLoad(const Operation& operation);
-  void UpdateAverages(const Operation& operation);
-  void UpdateBaseLatency();
+  void UpdateAverages(const Operation& operation, Duration cpu_wait);
+  void UpdateBaseLatency(Duration silence, Duration cpu_wait);
   void TestQueue(const Operation& operation);
   void RecordProof(const Operation& operation);
   // True if it started towards the end of a drain.
@@ -116,7 +117,9 @@ class CongestionWindow {
 
   // Moving averages of the completions.
   Duration latency_{};
-  Duration reordering_{};  // By how much an operation started before one that has passed it.
+  // With the waits for a CPU, during which the device may have worked. Only this lowers the base.
+  Duration wall_latency_{};
+  Duration reordering_{};  // By how much an operation took longer than one that has passed it.
   double mean_load_ = 0;
   double mean_server_load_ = 0;
 

@@ -5,8 +5,6 @@ import pytest
 from case_helpers import known_bug, run_disabled_test
 
 OPEN_BUGS = [
-    ("overload_test", "BurstTest.DISABLED_RandomLatencyDirectlyAfterAnOverload",
-     "after an overload, the window of reads takes a latency of 100 ms for a queue until the next drain"),
     ("overload_test", "LossyLinkTest.DISABLED_LossOnBothPaths",
      "15% packet loss on both paths causes waits of over 2 s"),
     ("overload_test", "ForeignQueueTest.DISABLED_HungWriteBesideASurvivorOfOverOneSecond",

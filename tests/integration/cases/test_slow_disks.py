@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from case_helpers import check_promise, known_bug
+from case_helpers import check_promise
 from harness import MAX_GUEST_WAIT_MS
 
 pytestmark = pytest.mark.isolated
@@ -32,7 +32,6 @@ def test_random_latency_with_a_high_median(start_cluster, start_load):
     check_burst_is_served(cluster, load)
 
 
-@known_bug("a step to 300 ms of latency during short pauses sometimes delays guests for 4 s")
 def test_constant_latency_after_short_pauses(start_cluster, start_load):
     cluster = start_cluster(servers=2, disks_per_server=1, hosts=1, disk_size="8T")
     load = start_load(cluster.create_attached_volumes(16, "100G"), rate=540, working_set="16M", prefill=True)

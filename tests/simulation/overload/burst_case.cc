@@ -103,7 +103,8 @@ OverloadResult RunBurstCase(const BurstCase& burst_case) {
         burst_case.ramp_duration > 0s ? StartLatencyRamp(world, server, burst_case)
                                       : server.SetFault(burst_case.latency);
       }
-      server.SetPaused(time >= 0s && time < burst_case.pause_period && time % 200ms >= 130ms);
+      server.SetPaused(time >= 0s && time < burst_case.pause_period &&
+                       (time + burst_case.pause_phase) % 200ms >= 200ms - burst_case.pause_duration);
     }
     for (QueuedLoad& load : loads) load.Advance(/*is_active=*/time < burst_case.duration);
     world.RunFor(1ms);

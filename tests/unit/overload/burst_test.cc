@@ -31,10 +31,19 @@ TEST(BurstTest, LongLatencyDirectlyAfterAnOverload) {
         {.latency = {250ms, 2s, 300ms}, .duration = 4s, .seed = seed, .follows_saturation = true});
 }
 
-// Open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
-TEST(BurstTest, DISABLED_RandomLatencyDirectlyAfterAnOverload) {
-  ExpectBurstIsServed(
-      {.latency = {100ms, 150ms, 300ms}, .duration = 5s, .seed = 120, .follows_saturation = true});
+TEST(BurstTest, RandomLatencyDirectlyAfterAnOverload) {
+  for (const uint64_t seed : {101, 113, 120})
+    ExpectBurstIsServed(
+        {.latency = {100ms, 150ms, 300ms}, .duration = 5s, .seed = seed, .follows_saturation = true});
+}
+
+TEST(BurstTest, PausesDoNotLowerTheBaseLatency) {
+  ExpectBurstIsServed({.latency = {300ms, 300ms, 300ms},
+                       .pause_period = 2s,
+                       .duration = 5s,
+                       .seed = 33,
+                       .pause_duration = 106ms,
+                       .pause_phase = 90ms});
 }
 
 TEST(BurstTest, GraduallyRisingLatencyIsNotTakenForAQueue) {

@@ -26,6 +26,16 @@ class DeviceWindowScenario {
     return window_.IsSaturated();
   }
 
+  // Starts two batches `start_gap` apart. They complete 100 and 300 ms after the start of the first.
+  bool IsSaturatedAfterTwoBatches(Duration start_gap) {
+    const Batch first = StartBatch();
+    Batch second;
+    scheduler_.Schedule(start_gap, [&] { second = StartBatch(); });
+    FinishBatch(first, 100ms);
+    FinishBatch(second, 200ms);
+    return window_.IsSaturated();
+  }
+
  private:
   using Batch = std::vector<CongestionWindow::Operation>;
 
@@ -47,6 +57,12 @@ class DeviceWindowScenario {
   SharedQueue shared_queue_;
   CongestionWindow window_{clock_, shared_queue_, /*disk_count=*/1};
 };
+
+// Linux throttles a device in periods of 100 ms.
+TEST(DeviceModelTest, BatchesWithRisingLatencyAreAQueue) {
+  EXPECT_TRUE(DeviceWindowScenario().IsSaturatedAfterTwoBatches(0ms));
+  EXPECT_FALSE(DeviceWindowScenario().IsSaturatedAfterTwoBatches(200ms));
+}
 
 TEST(DeviceModelTest, PausesOfTheThreadAreNoLastingQueueAtALongLatency) {
   EXPECT_FALSE(DeviceWindowScenario().IsSaturatedAfterLateCompletions(60ms, 2));
