@@ -90,9 +90,8 @@ bool BackgroundLimiter::TryReserveOperation(uint64_t byte_count) {
   const uint64_t limit = std::min(GetDiskLimit(), GetServerLimit());
   if (reserved_bytes_ > kMaxOutstandingShare * limit) return false;
   if (loop_.GetTime() >= peak_expiry_time_) peak_deferred_bytes_ = kInitialDeferredBytes;
-  const uint64_t layer_count = snapshots_ != nullptr && snapshots_->HasLayers()
-                                   ? std::max(snapshots_->GetMaxAncestorCount(), kMinExtraLayerCount)
-                                   : 0;
+  const uint64_t layer_count =
+      HasLayers() ? std::max(snapshots_->GetMaxAncestorCount(), kMinExtraLayerCount) : 0;
   const uint64_t layer_bytes = std::min<uint64_t>(
       layer_count * (std::min(byte_count, kMaxDataLength) + kBlockSize), kMaxLayerShare * limit);
   const uint64_t reserved_bytes = byte_count + kMaxOverheadBytes + peak_deferred_bytes_ + layer_bytes;
@@ -116,6 +115,8 @@ void BackgroundLimiter::ReleaseOperation(uint64_t byte_count) {
   outstanding_bytes_ -= byte_count;
   prepaid_bytes_ = std::min(prepaid_bytes_, outstanding_bytes_);
   reserved_bytes_ -= reserved_bytes;
+  // The delay paid for the whole reservation, most of which a read through few layers has just returned.
+  if (HasLayers()) retry_timer_.Cancel();
 }
 
 void BackgroundLimiter::RecordDeviceBytes(uint64_t byte_count) {

@@ -61,6 +61,7 @@ class BackgroundLimiter final : public MergePacer {
   void ReleaseOperation(uint64_t byte_count);
   // Lets the waiting requests and merge steps try again.
   void RetryOperations();
+  bool HasLayers() const { return snapshots_ != nullptr && snapshots_->HasLayers(); }
   bool IsCheckExpired() const { return checked_disk_ != nullptr && loop_.GetTime() >= check_expiry_time_; }
   uint64_t GetDiskLimit() const;
   uint64_t GetServerLimit() const { return group_.GetBackgroundLimit(group_.GetServerBandwidth()); }
