@@ -61,6 +61,6 @@ class SnapshotRotation:
 
     def add_results(self, summary: Summary) -> None:
         summary.add_figure("snapshots replaced", len(self._replacement_seconds),
-                           f"the longest replacement took {max(self._replacement_seconds):.1f} s")
+                           f"the longest took {max(self._replacement_seconds, default=0):.1f} s")
         summary.add_requirement("failed snapshot commands", len(self._errors))
         summary.add_figure("from then until all snapshots are ready, s", self._backfill_seconds)
