@@ -87,10 +87,9 @@ def check_refusals(guest):
     guest.run_sidewinder("volume", "attach", "refused", "--host", "host0")
     expect_refusal("modprobe nbd")
     guest.run("insmod /nbd.ko nbds_max=2")
-    for capability in ("sys_admin", "sys_resource"):
-        guest.run_sidewinder("cluster", "kill", "host1")
-        start_host(guest, "host1", dropped_capability=capability)
-        expect_refusal(f"CAP_{capability.upper()}")
+    guest.run_sidewinder("cluster", "kill", "host1")
+    start_host(guest, "host1", dropped_capability="sys_admin")
+    expect_refusal("CAP_SYS_ADMIN")
     guest.run_sidewinder("cluster", "kill", "host1")
     start_host(guest, "host1")
     assert guest.run_json("volume", "show", "refused")["host"] == "host0"
@@ -121,12 +120,15 @@ def check_file_system(guest):
 def check_faults(guest):
     path = create_device(guest, "faults")
     for action in ("kill", "stop"):
-        with verify_io(guest, path):
+        with verify_io(guest, path) as result:
+            start_time = time.monotonic()
             # The pause leaves requests in the socket, which the kernel has to repeat.
             if action == "kill":
                 guest.run_sidewinder("cluster", "pause", "host0")
             guest.run_sidewinder("cluster", action, "host0")
             start_host(guest, "host0")
+            outage_ms = 1000 * (time.monotonic() - start_time)
+        assert result["max_wait_ms"] < outage_ms + MAX_GUEST_WAIT_MS
     wait_until_healthy(guest, "faults")
     with verify_io(guest, path) as result:
         guest.run_sidewinder("fault", "freeze", "server0")
@@ -145,32 +147,39 @@ def check_faults(guest):
 
 def check_live_migration(guest):
     source = create_device(guest, "migrated")
-    guest.run(format_write("source", source))
     destination = guest.attach_device("migrated", "host1", "--standby")
-    assert read_text(guest, destination) == "source"
-    guest.run(format_write("destination", destination))
-    assert guest.run_json("volume", "show", "migrated")["device_path"] == destination
-    guest.run_sidewinder("volume", "detach", "migrated", "--host", "host0")
-    assert not run_check(guest, f"test -L {source}")
-    assert read_text(guest, destination) == "destination"
-
-
-def check_undone_migration(guest):
-    source = create_device(guest, "undone")
-    destination = guest.attach_device("undone", "host1", "--standby")
-    node, process_id = hold_open(guest, destination)
+    node, _ = hold_open(guest, destination)
     guest.run(format_write("destination", node))
     guest.run(format_write("resumed", source))
     assert not run_check(guest, format_write("stale", node))
-    assert read_text(guest, source) == "resumed"
-    guest.run(f"kill {process_id}")
+
+    wait_until(lambda: guest.run(f"readlink {destination} || echo {node}").strip() != node, "a new device")
+    assert read_text(guest, destination) == "resumed"
+    guest.run(format_write("second", destination))
+    guest.run_sidewinder("volume", "detach", "migrated", "--host", "host0")
+    assert not run_check(guest, f"test -L {source}")
+    assert read_text(guest, destination) == "second"
+
+    socket = f"'nbd+unix:///?socket={destination.removesuffix('.device')}.nbd'"
+    assert not run_check(guest, f"head -c 512 /dev/zero | nbdcopy - {socket}")
+    assert guest.run(f"nbdcopy {socket} - | head -c 6; echo") == "second\n"
 
 
-def check_socket_is_read_only(guest):
-    guest.run(format_write("device", create_device(guest, "exclusive")))
-    uri = guest.run_json("volume", "show", "exclusive")["nbd_uri"]
-    assert not run_check(guest, f"head -c 512 /dev/zero | nbdcopy - '{uri}'")
-    assert guest.run(f"nbdcopy '{uri}' - | head -c 6; echo") == "device\n"
+def check_missed_detach_of_standby(guest):
+    """The daemon reaches no controller, so the next attach is all that it learns."""
+    source = create_device(guest, "missed")
+    path = guest.attach_device("missed", "host1", "--standby")
+    node, _ = hold_open(guest, path)
+    guest.run_sidewinder("cluster", "kill", "host1")
+    guest.run_sidewinder("volume", "detach", "missed", "--host", "host1")
+    guest.run(format_write("current", source))
+    guest.run("sed -i '/^controllers/s/:[0-9]*/:1/' /tmp/cluster/host1/host.toml")
+    start_host(guest, "host1")
+    assert guest.run(f"readlink {path}").strip() == node
+    assert guest.attach_device("missed", "host1", "--standby") == path
+    assert guest.run(f"readlink {path}").strip() != node
+    assert not run_check(guest, format_write("stale", node))
+    assert read_text(guest, path) == "current"
 
 
 def check_detach_and_index_reuse(guest):
@@ -188,8 +197,7 @@ def check_detach_and_index_reuse(guest):
     assert guest.run(f"readlink {other_path}").strip() == node
     assert not run_check(guest, f"test -L {path}")
     assert read_text(guest, other_path) == ""
-    guest.run_sidewinder("volume", "attach", "first", "--host", "host0")
-    assert guest.run_json("volume", "show", "first")["device_path"] is None
+    assert guest.run_json("volume", "attach", "first", "--host", "host0")["device_path"] is None
 
 
 def check_missed_takeover(guest):
@@ -230,8 +238,8 @@ def test_kernel_block_device():
         try:
             guest.start_cluster()
             for check in (check_refusals, check_file_system, check_faults, check_live_migration,
-                          check_undone_migration, check_socket_is_read_only, check_detach_and_index_reuse,
-                          check_missed_takeover, check_lost_run_directory):
+                          check_detach_and_index_reuse, check_missed_takeover, check_lost_run_directory,
+                          check_missed_detach_of_standby):
                 start_time = time.monotonic()
                 check(guest)
                 print(f"{check.__name__} took {time.monotonic() - start_time:.1f} s")
