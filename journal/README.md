@@ -79,6 +79,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [TLS on the data path](tls-data-path.md)
 - [The vhost-user-blk back end](vhost-user.md)
 - [A proxy keeps each vhost-user connection open](vhost-user-proxy.md)
+- [A kernel block device](kernel-nbd.md)
 - [Migrating a vhost-user guest without a daemon](migration-without-daemon.md)
 - [Hypervisor versions, NBD disconnects and serials](hypervisors.md)
 - [Host daemon](host-daemon.md)

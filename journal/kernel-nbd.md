@@ -1,0 +1,66 @@
+# A kernel block device
+
+## The problem
+
+An unpatched Nova, a CSI driver and an operator who wants to mount a volume all need a device path. `nbdfuse` with a loop device, and `nbd-client -persist`, both gave I/O errors at a
+daemon restart. Debian 12's kernel has `nbd` but no `ublk`, so the choice was how to drive `nbd`. The facts below come from `drivers/block/nbd.c`, `block/blk-mq.c` and
+`block/blk-timeout.c` of Debian's Linux 6.1.197, and from `nbd.c` of its 6.12.124.
+
+## Repeating requests after a restart
+
+When a socket dies, the driver repeats a request that it has already sent only from its timeout handler. No command makes it do so earlier.
+
+| Option | Result |
+| --- | --- |
+| `NBD_ATTR_TIMEOUT` of 1 s, the smallest | The first plan, and what a prototype did: 1.5 to 1.6 s at a restart, but one timeout fired after 2.0 s. Every timeout also closes a healthy connection. A request that needs over 1 s, behind a rate limit or during a handover, is then cancelled and repeated, possibly forever. |
+| No timeout | The connection stays, and a request is repeated only if its socket was replaced. But the handler then runs every 30 s. |
+| Raise the timeout while the volume is slow | A request keeps the timeout of its first start, so a restart in that state costs 30 s. Not built. |
+| A process that keeps the socket, like the vhost-user proxy | The driver would accept old replies on a new socket. But a kill can fall inside a request, so the process would have to relay or journal every byte. Not built. |
+| **No driver timeout, and 750 ms in the queue's `io_timeout`** | Chosen. The handler never closes the connection, and repeats requests soon after a reconnect. |
+
+The prototype's 2.0 s has a cause: `blk_add_timer` rounds its first expiry up by 256 jiffies, which is 1.02 s. Hence 750 ms, for a bound of 1.8 s. With two servers paused for 4 s, the
+device waited 4.4 to 4.5 s and kept its connection. At 25 IOPS and depth 128, requests waited up to 10 s and none was repeated. With one server frozen, the longest wait was 0.53 to 0.66 s.
+
+The choice has two costs. The kernel logs each waiting request every 750 ms, without a rate limit. And the daemon needs `CAP_DAC_OVERRIDE` for sysfs, beside `CAP_SYS_ADMIN`.
+A privileged helper would keep the daemon unprivileged, at the price of a second service and a protocol. It is the next step if the capabilities are not acceptable.
+
+The plan also exempted devices from the rules for undone migrations, since timeouts would look like disconnects. Without those timeouts the exemption is unnecessary, and a device counts as a VM there.
+A write that waited in the kernel while the destination's daemon was down, and the source wrote, was held and then failed at the detach.
+
+## Other settings
+
+| Setting | Reason in the source |
+| --- | --- |
+| Connect with size 0, configure, then resize | udev reads a new device at once. Its requests would keep 30 s, and a change of the scheduler waits for them, on a stalled volume forever. |
+| Scheduler `none` | A signal can interrupt a send. With a scheduler, the rest goes out under another tag than the header named. |
+| Requests of at most 512 KiB | The timeout handler holds a request's lock while it waits for the sender, and the receiver needs that lock. So the daemon must never stop reading because of unread replies: 128 requests take 64 of its 96 MiB. |
+| No flush or FUA flag | The queue is then write-through, and the kernel completes a flush without a round trip. |
+| A dead-connection timeout of ten years | It has no value for "never", and its expiry fails the device. |
+| `PR_SET_IO_FLUSHER` | The daemon's allocations must not wait for writeback to its own device. For the same reason it never opens the device, and finds mounts in `/proc`. |
+| Reconnect again when the new socket closes | A reconfigure reports success and drops the socket if the kernel has not yet noticed the old one's end. |
+| One thread for all netlink calls | The kernel serializes them anyway, and the order lets a disconnect follow an unfinished connect. |
+
+Linux 6.12 freezes the queue in a resize while it holds the netlink mutex. If the socket dies then, the requests need a reconnect, which needs that mutex. A short driver timeout during the resize
+would end that hang with I/O errors, but would also fail any request slower than 750 ms. The daemon only defers a resize on a stalled volume. The hang was not reproduced.
+
+## Where the record is
+
+The plan was a file with the index, an identifier and the assignment sequence. A crash between the connect and that file would leave a device that nobody knows. Instead the backend identifier
+holds the host, the volume id and the sequence, and the symbolic link says that the device is valid. A starting daemon lists `/sys/block`, disconnects its devices that have no link, and removes links that
+have no device. Removing the link is the one atomic step of a revocation.
+
+The kernel does not reuse an index while the old device is open, so an old opener never reaches another volume. It sends `NBD_CMD_DISC` while it fails its requests, so the session treats that as
+an abandoned connection, whose waiting writes must not run.
+
+## Memory pressure
+
+Buffered writes of 400 MiB with 178 and 261 MiB available, in a guest that also held the servers and their disks in memory, never deadlocked or failed a request. But both runs ended in the OOM killer,
+with 50 MiB dirty or under writeback. It chose the host daemon, and with the unit's `OOMScoreAdjust=-900` the writer. The share of each consumer was not measured, nor a run without `PR_SET_IO_FLUSHER`.
+
+## Wrong guesses
+
+- The first test of an undone migration failed with correct code. busybox's `dd oflag=direct` had written into the page cache of a device that was held open. The earlier checks of stale writes had
+  passed only because the read before such a write failed. The guest now has coreutils' `dd`.
+- With the default `io_timeout`, a restart costs 31 s, and counted as a tool, a destination overwrites its resumed source. The test fails for both. It still passes without the device's own
+  comparison of sequences, because the sockets' rule ends the device in the same cases, except a missed detach without another writer.
+- A 9p root needs Debian's generic kernel. The programs and their libraries fit in an initramfs of about 140 MB, which boots in 5 s.
