@@ -22,6 +22,7 @@ KERNEL_PACKAGE = os.environ.get("SIDEWINDER_GUEST_KERNEL", "linux-image-cloud-am
 PROGRAMS = ("/usr/bin/etcd", "/usr/bin/fio", "/usr/bin/nbdcopy", "/usr/bin/setpriv", "/sbin/mke2fs",
             "/sbin/e2fsck", "/sbin/resize2fs", "/bin/dd")
 USER_ID = 999
+CPU_MODEL = "qemu64,+popcnt,+ssse3,+sse4.1,+sse4.2"  # The level x86-64-v2. A server needs POPCNT.
 
 
 def unpack_kernel() -> Path:
@@ -72,7 +73,7 @@ class HostGuest(Guest):
             copy_programs(root)
             shutil.copy(kernel_directory / "nbd.ko", root)
             initramfs.write_bytes(pack_initramfs(root, modules=()))
-            super().__init__(["-smp", "2"], memory_size="2G",
+            super().__init__(["-smp", "2", "-cpu", CPU_MODEL], memory_size="2G",
                              boot_files=(kernel_directory / "vmlinuz", initramfs))
         self.run("ip link set lo up && chmod 755 / && chmod 1777 /tmp")
 
