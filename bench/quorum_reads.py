@@ -49,8 +49,8 @@ def measure_case(cluster: Cluster, name: str, case: str, arguments: argparse.Nam
 
     summary.add_heading(case)
     summary.add_requirement("wrong reads and errors", sum(report.get_failure_counts().values()))
-    summary.add_figure("read latency in the default mode, us",
-                       1000 * statistics.median(latencies[f"all{index}"] for index in range(arguments.rounds)))
+    default_latencies = [latencies[f"all{index}"] for index in range(arguments.rounds)]
+    summary.add_figure("read latency in the default mode, us", 1000 * statistics.median(default_latencies))
     summary.add_target("median increase of the latency, %", statistics.median(list_increases(latencies)),
                        MAX_COST_PERCENT)
     lower_quartile, _, upper_quartile = statistics.quantiles(list_increases(latencies))

@@ -13,19 +13,21 @@ constexpr int kMaxOutstandingConfirmationCount = 96;
 }  // namespace
 
 uint64_t ReadConfirmer::StartRead() {
-  ++last_read_number_;
-  if (std::exchange(is_request_posted_, true)) return last_read_number_;
-  context_.environment.loop.Post(scope_.Bind([this] {
-    is_request_posted_ = false;
-    RequestConfirmations(last_read_number_, context_.replicas.GetMask([this](const Replica& replica) {
-      return GetState(replica).data_read_number == last_read_number_;
-    }));
-    if (check_time_ != MonotonicTime::max()) return;
+  if (!std::exchange(is_request_posted_, true))
+    context_.environment.loop.Post(scope_.Bind([this] { ConfirmStartedReads(); }));
+  return ++last_read_number_;
+}
+
+void ReadConfirmer::ConfirmStartedReads() {
+  is_request_posted_ = false;
+  RequestConfirmations(last_read_number_, context_.replicas.GetMask([this](const Replica& replica) {
+    return GetState(replica).data_read_number == last_read_number_;
+  }));
+  if (check_time_ == MonotonicTime::max()) {
     checked_read_number_ = last_read_number_;
     check_time_ = context_.clock.GetTime() + kConfirmationCheckInterval;
-    context_.clock.WakeAt(check_time_);
-  }));
-  return last_read_number_;
+  }
+  context_.clock.WakeUnlessAnswered(check_time_);
 }
 
 ReadConfirmer::ReplicaState& ReadConfirmer::GetState(const Replica& replica) {
@@ -93,6 +95,7 @@ void ReadConfirmer::RecordReply(const Replica& replica, uint64_t read_number) {
   ReplicaState& state = GetState(replica);
   if (read_number <= state.confirmed_read_number) return;
   state.confirmed_read_number = read_number;
+  if (read_number == last_read_number_ && IsConfirmed(read_number)) check_time_ = MonotonicTime::max();
   ReleaseResults();
 }
 
@@ -100,7 +103,7 @@ void ReadConfirmer::HoldResult(uint64_t read_number, MonotonicTime start_time, S
   held_results_.emplace(read_number, HeldResult{start_time, context_.clock.GetTime(), std::move(release)});
   // A replica that was expected to confirm it with data may be waiting for its disk.
   if (!is_request_posted_) RequestConfirmations(read_number, /*data_mask=*/0);
-  if (check_time_ == MonotonicTime::max()) context_.clock.WakeAfter(kConfirmationCheckInterval);
+  context_.clock.WakeAt(std::min(check_time_, context_.clock.GetTime() + kConfirmationCheckInterval));
 }
 
 void ReadConfirmer::ReleaseResults() {

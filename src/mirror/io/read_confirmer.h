@@ -69,6 +69,8 @@ class ReadConfirmer {
   };
 
   uint64_t StartRead();
+  // Runs once the reads of this iteration of the event loop have been sent.
+  void ConfirmStartedReads();
   void HoldResult(uint64_t read_number, MonotonicTime start_time, StatusCallback release);
   void ReleaseResults();
   ReplicaState& GetState(const Replica& replica);
