@@ -14,23 +14,44 @@ bool HasActiveGuestHost(const pb::VolumeRecord& volume) {
   return !volume.owner_host().empty() && !volume.is_repair();
 }
 
+bool IsOwnerDown(const pb::VolumeRecord& volume, const Topology& topology) {
+  return HasActiveGuestHost(volume) && !topology.IsHostUp(volume.owner_host()) &&
+         volume.standby_host().empty() && volume.transition() == pb::VolumeRecord::NONE;
+}
+
+bool IsReplicaAbandoned(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
+                        const Topology& topology) {
+  return topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kAvailable &&
+         ContainsId(topology.GetDiskReport(replica).abandoned_replica_ids(), replica.replica_id());
+}
+
 bool IsOwnerAbsent(const pb::VolumeRecord& volume, const Topology& topology) {
-  if (!HasActiveGuestHost(volume) || topology.IsHostUp(volume.owner_host()) ||
-      !volume.standby_host().empty() || volume.transition() != pb::VolumeRecord::NONE)
-    return false;
+  if (!IsOwnerDown(volume, topology)) return false;
   // It has had no grant, so it can serve nothing without a controller.
   if (IsUnwrittenSinceDetach(volume)) return true;
   // etcd's set contains every replica on which the owner could be serving.
   return std::ranges::all_of(volume.layout().replicas(), [&](const pb::ReplicaLocation& replica) {
-    if (!IsInSync(volume.membership(), replica.replica_id()) ||
-        ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()))
-      return true;
-    return topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kAvailable &&
-           ContainsId(topology.GetDiskReport(replica).abandoned_replica_ids(), replica.replica_id());
+    return !IsInSync(volume.membership(), replica.replica_id()) ||
+           ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()) ||
+           IsReplicaAbandoned(volume, replica, topology) ||
+           (topology.GetReplicaCondition(volume, replica) != ReplicaCondition::kAvailable &&
+            IsReplicaSkippable(volume, replica.replica_id(), topology));
   });
 }
 
 }  // namespace
+
+bool IsReplicaSkippable(const pb::VolumeRecord& volume, ReplicaId replica_id, const Topology& topology) {
+  const auto is_abandoned_peer = [&](ReplicaId peer_id) {
+    const pb::ReplicaLocation* peer = FindReplica(volume, peer_id);
+    return peer_id != replica_id && peer != nullptr && IsReplicaAbandoned(volume, *peer, topology);
+  };
+  const IdList& member_ids = volume.membership().in_sync_replica_ids();
+  return HasQuorumMode(volume.membership(), volume.generation()) && IsOwnerDown(volume, topology) &&
+         topology.IsVerified(volume) && !topology.cluster.has_unconfirmed_restart() &&
+         member_ids.size() > 1 && IsInSync(volume.membership(), replica_id) &&
+         std::ranges::count_if(member_ids, is_abandoned_peer) == member_ids.size() - 1;
+}
 
 // Without grants, a restore of etcd can bring back a suspension that a takeover has ended. It then replaces
 // `guest_hosts`.

@@ -19,8 +19,13 @@ void SuspendOwner(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
 // Replaces any repair attachment. Aborted unless `host` is suspended.
 absl::Status ResumeOwner(pb::VolumeRecord& volume, const std::string& host, uint64_t unix_milliseconds);
 
+// True if `volume` is in quorum mode, its owner is down, and every in-sync replica but this one has lost that
+// owner too. Its guests then get no answers, and the next attach can do without `replica_id`.
+bool IsReplicaSkippable(const pb::VolumeRecord& volume, ReplicaId replica_id, const Topology& topology);
+
 // Finds the owners that neither a controller nor the server of any in-sync replica has heard from for
-// `delay`. Such an owner cannot be serving its guests. It counts only time that it has observed.
+// `delay`. Such an owner cannot be serving its guests. In quorum mode, one of those servers may be
+// unavailable instead. It counts only time that it has observed.
 class AbsentOwnerTracker {
  public:
   void ObserveFleet(const FleetSnapshot& fleet, Duration delay, MonotonicTime current_time);

@@ -1,5 +1,6 @@
 #include "policy/redundancy.h"
 
+#include "policy/owner_suspension.h"
 #include "policy/placement.h"
 #include "policy/snapshot_health.h"
 #include "protocol/messages.h"
@@ -55,6 +56,16 @@ bool DependsOnServers(const pb::VolumeRecord& volume, const VolumeHealth& health
   // The most that any such replica can take, on `servers` and elsewhere.
   std::optional<uint64_t> stopped_bytes;
   std::optional<uint64_t> remaining_bytes;
+  const auto is_skippable = [&](const ReplicaAssessment& stopped) {
+    return servers.contains(stopped.location->server()) &&
+           IsReplicaSkippable(volume, stopped.location->replica_id(), topology) &&
+           std::ranges::all_of(health.replicas, [&](const ReplicaAssessment& peer) {
+             return &peer == &stopped || !IsInSync(volume.membership(), peer.location->replica_id()) ||
+                    (!servers.contains(peer.location->server()) && IsReplicaReliable(peer, topology));
+           });
+  };
+  const bool are_peers_current =
+      health.is_in_sync_set_known || std::ranges::any_of(health.replicas, is_skippable);
   for (const ReplicaAssessment& replica : health.replicas) {
     const std::optional writable_bytes = GetWritableBytes(volume, *replica.location, topology);
     if (servers.contains(replica.location->server())) {
@@ -63,7 +74,7 @@ bool DependsOnServers(const pb::VolumeRecord& volume, const VolumeHealth& health
                                       : replica.condition != ReplicaCondition::kLost &&
                                             IsInSync(volume.membership(), replica.location->replica_id());
       if (may_be_in_sync) stopped_bytes = std::max(stopped_bytes, writable_bytes);
-    } else if (health.is_in_sync_set_known && !HasMismatch(volume) && IsReplicaReliable(replica, topology)) {
+    } else if (are_peers_current && !HasMismatch(volume) && IsReplicaReliable(replica, topology)) {
       remaining_bytes = std::max(remaining_bytes, writable_bytes);
     }
   }

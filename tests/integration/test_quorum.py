@@ -72,6 +72,22 @@ def test_site_power_loss_with_a_dead_server_needs_at_most_one_command(start_clus
     load.stop().check(max_latency_ms=None)
 
 
+def test_volume_of_a_dead_host_can_lose_one_server_and_is_repaired(start_cluster):
+    cluster = start_cluster(disks_per_server=1, hosts=2, set=["controller.rebuild_delay=6s"])
+    uri = create_written_volume(cluster, "vol0", ["server0", "server1"], "--fencing", "quorum")
+    cluster.run("cluster", "kill", "host0")
+    wait_until(lambda: "is down" in cluster.get_volume("vol0")["wait_reason"], "host0 is down")
+    wait_until(lambda: cluster.run("server", "ok-to-stop", "server0", check=False).returncode == 0,
+               "server0 may stop")
+    assert cluster.run("server", "ok-to-stop", "server0", "server1", check=False).returncode != 0
+    cluster.run("cluster", "kill", "server0")
+    wait_until(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync", "vol0 is repaired")
+    cluster.run("cluster", "start", "host0")
+    wait_until(lambda: cluster.get_volume("vol0")["state"] != "stalled", "host0 serves again")
+    with connect_nbd(uri, timeout=30) as client:
+        assert client.pread(4096, 0) == OLD_DATA
+
+
 def test_mode_changes_under_load_and_invalid_modes_change_nothing(start_cluster, start_load):
     cluster = start_cluster(servers=2, disks_per_server=1)
     load = start_load(cluster.create_attached_volumes(1, "1G"), rate=200, working_set="2M")

@@ -63,7 +63,8 @@ struct State {
 
 class OwnerSuspensionModel final : public StateSearch<State> {
  public:
-  explicit OwnerSuspensionModel(PlantedBug bug) : bug_(bug) {
+  explicit OwnerSuspensionModel(PlantedBug bug, bool is_quorum_mode = false)
+      : bug_(bug), is_quorum_mode_(is_quorum_mode) {
     for (const uint8_t mask : {0b001, 0b011, 0b111}) {
       State state{.complete_mask = mask, .connected_mask = mask, .stored_mask = mask};
       state.mirrors[kOwner] = {.generation = 1, .is_serving = true, .member_mask = mask};
@@ -95,6 +96,16 @@ class OwnerSuspensionModel final : public StateSearch<State> {
     return mask & ~state.dead_mask & (host == kOwner ? state.connected_mask : 0xff);
   }
 
+  // At most one server is destroyed.
+  uint8_t GetSkippableMask(const State& state) const { return is_quorum_mode_ ? state.dead_mask : 0; }
+
+  // In quorum mode, a record with one member takes effect only together with its report.
+  bool NeedsReport(uint8_t member_mask) const { return is_quorum_mode_ && std::has_single_bit(member_mask); }
+
+  static bool IsGranted(const State& state, int host) {
+    return state.holder == host && state.generation == state.mirrors[host].generation;
+  }
+
   bool IsViolation(const State& state) const override { return state.is_violation; }
 
   void ExploreSteps(const State& state) override {
@@ -109,15 +120,17 @@ class OwnerSuspensionModel final : public StateSearch<State> {
   void ExploreController(const State& state) {
     const uint8_t used_mask = bug_ == PlantedBug::kRestartCountsAsAbandoned ? 0xff : state.used_mask;
     const uint8_t abandoned_mask = used_mask & ~state.connected_mask & ~state.dead_mask & state.stored_mask;
+    const uint8_t needed_mask = state.stored_mask & ~GetSkippableMask(state);
     const bool is_abandoned = bug_ == PlantedBug::kOneAbandonedReplicaSuffices
                                   ? abandoned_mask != 0
-                                  : abandoned_mask == state.stored_mask;
-    AddStep(state.holder == kOwner && is_abandoned, "plan suspension", kNoArgument, [](State& next) {
+                                  : abandoned_mask != 0 && abandoned_mask == needed_mask;
+    AddStep(state.holder == kOwner && is_abandoned, "plan suspension", kNoArgument, [this](State& next) {
       const Mirror& mirror = next.mirrors[kOwner];
       next.is_suspension_planned = true;
       // Its guests run, or its state file is the only evidence of a rollback.
-      next.is_violation = mirror.is_serving && mirror.generation == next.generation &&
-                          (mirror.member_mask & (next.connected_mask | next.rolled_back_mask));
+      next.is_violation =
+          mirror.is_serving && mirror.generation == next.generation &&
+          (mirror.member_mask & (next.connected_mask | next.rolled_back_mask) & ~GetSkippableMask(next));
     });
     AddStep(state.is_suspension_planned && state.holder == kOwner, "suspend", kNoArgument, [](State& next) {
       next.holder = kRepairHost;
@@ -186,13 +199,15 @@ class OwnerSuspensionModel final : public StateSearch<State> {
           !mirror.is_clean)
         highest = state.records[index];
     }
-    const uint8_t skipped_mask =
-        bug_ == PlantedBug::kRepairSkipsDeadServer && host == kRepairHost ? state.dead_mask : 0;
+    const uint8_t skipped_mask = bug_ == PlantedBug::kRepairSkipsDeadServer && host == kRepairHost
+                                     ? state.dead_mask
+                                     : GetSkippableMask(state);
     const uint8_t kept_mask = highest.member_mask & mirror.fenced_mask & GetOpenMask(state, host);
-    AddStep(kept_mask != 0 &&
+    AddStep(kept_mask != 0 && (!NeedsReport(kept_mask) || IsGranted(state, host)) &&
                 (mirror.is_clean || (mirror.member_mask & ~mirror.fenced_mask & ~skipped_mask) == 0),
             "serve on host", host, [&](State& next) {
               StoreRecord(next, host, kept_mask);
+              if (NeedsReport(kept_mask)) next.stored_mask = kept_mask;
               next.mirrors[host] = {
                   .generation = mirror.generation, .is_serving = true, .member_mask = kept_mask};
               next.is_violation = (kept_mask & ~next.complete_mask) != 0;
@@ -202,7 +217,7 @@ class OwnerSuspensionModel final : public StateSearch<State> {
   void ExploreService(const State& state, int host) {
     const Mirror& mirror = state.mirrors[host];
     const uint8_t closed_mask = mirror.member_mask & ~GetOpenMask(state, host);
-    const bool is_granted = state.holder == host && state.generation == mirror.generation;
+    const bool is_granted = IsGranted(state, host);
     has_resumed_after_rebuild_ |= host == kOwner && mirror.generation > 2 && mirror.member_mask == 0b110;
     AddStep(host != kRepairHost && closed_mask == 0, "write on host", host, [&](State& next) {
       next.is_violation = (mirror.member_mask & ~next.complete_mask) != 0;
@@ -220,10 +235,12 @@ class OwnerSuspensionModel final : public StateSearch<State> {
     for (int index = 0; index < kReplicaCount; ++index) {
       const uint8_t bit = 1 << index;
       const bool is_member = mirror.member_mask & bit;
-      AddStep(is_member && mirror.member_mask != bit && (closed_mask & ~bit) == 0, "eject", index,
-              [&](State& next) {
+      AddStep(is_member && mirror.member_mask != bit && (closed_mask & ~bit) == 0 &&
+                  (is_granted || !NeedsReport(mirror.member_mask & ~bit)),
+              "eject", index, [&](State& next) {
                 ++next.change_count;
                 StoreRecord(next, host, mirror.member_mask & ~bit);
+                if (NeedsReport(mirror.member_mask & ~bit)) next.stored_mask = mirror.member_mask & ~bit;
               });
       AddStep(!is_member && is_granted && closed_mask == 0 && (GetOpenMask(state, host) & bit), "rebuild",
               index, [&](State& next) {
@@ -238,6 +255,7 @@ class OwnerSuspensionModel final : public StateSearch<State> {
   }
 
   const PlantedBug bug_;
+  const bool is_quorum_mode_;
   bool has_resumed_after_rebuild_ = false;
 };
 
@@ -245,6 +263,12 @@ TEST(OwnerSuspensionModelTest, LosesNoWriteAndFencesNoConnectedOwner) {
   OwnerSuspensionModel model(PlantedBug::kNone);
   EXPECT_EQ(model.FindViolation(), "");
   EXPECT_TRUE(model.has_resumed_after_rebuild());
+  std::cout << model.GetStateCount() << " states\n";
+}
+
+TEST(OwnerSuspensionModelTest, QuorumModeMaySkipADestroyedServer) {
+  OwnerSuspensionModel model(PlantedBug::kNone, /*is_quorum_mode=*/true);
+  EXPECT_EQ(model.FindViolation(), "");
   std::cout << model.GetStateCount() << " states\n";
 }
 
