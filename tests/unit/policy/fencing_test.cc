@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "policy/replica_labels.h"
+#include "protocol/messages.h"
 #include "tests/unit/policy/test_fleet.h"
 
 namespace sidewinder {
