@@ -13,7 +13,8 @@ class MessageAssembler {
   // until then every call must pass the same `message`.
   bool FillMessage(std::span<const uint8_t>& input, std::span<uint8_t> message) {
     const size_t byte_count = std::min(input.size(), message.size() - filled_size_);
-    std::copy_n(input.data(), byte_count, message.data() + filled_size_);
+    if (input.data() != message.data() + filled_size_)
+      std::copy_n(input.data(), byte_count, message.data() + filled_size_);
     input = input.subspan(byte_count);
     filled_size_ += byte_count;
     if (filled_size_ < message.size()) return false;

@@ -21,6 +21,9 @@ class Connection {
     virtual void HandleBytes(std::span<const uint8_t> bytes) = 0;
     // Returns how many bytes complete the current message. The connection may deliver them in one call.
     virtual size_t GetMissingByteCount() const { return 0; }
+    // Optional. Returns where HandleBytes would copy those bytes. The connection may receive them there, and
+    // then passes that location.
+    virtual uint8_t* GetMissingByteDestination() { return nullptr; }
     // GetUnsentByteCount() has decreased.
     virtual void HandleSendProgress() {}
     // The last call. `reason` is never OK.

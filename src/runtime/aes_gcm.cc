@@ -6,6 +6,8 @@
 #include <intel-ipsec-mb.h>
 #endif
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace sidewinder {
@@ -18,8 +20,9 @@ class OpenSslAesGcm final : public AesGcm {
   }
   ~OpenSslAesGcm() override { EVP_CIPHER_CTX_free(context_); }
 
-  void Encrypt(const Nonce& nonce, std::span<const uint8_t> associated_data, std::span<uint8_t> data,
-               uint8_t* tag) override {
+  void Encrypt(const Nonce& nonce, std::span<const uint8_t> associated_data, std::span<const uint8_t> prefix,
+               std::span<uint8_t> data, uint8_t* tag) override {
+    std::ranges::copy(prefix, data.begin());
     Transform(/*is_encrypting=*/true, nonce, associated_data, data, data.data());
     SW_CHECK(Finish() && EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, kTagSize, tag) == 1);
   }
@@ -55,11 +58,19 @@ class IpsecMbAesGcm final : public AesGcm {
   explicit IpsecMbAesGcm(const Key& key) { IMB_AES128_GCM_PRE(GetManager(), key.data(), &key_); }
   ~IpsecMbAesGcm() override { OPENSSL_cleanse(&key_, sizeof(key_)); }
 
-  void Encrypt(const Nonce& nonce, std::span<const uint8_t> associated_data, std::span<uint8_t> data,
-               uint8_t* tag) override {
+  void Encrypt(const Nonce& nonce, std::span<const uint8_t> associated_data, std::span<const uint8_t> prefix,
+               std::span<uint8_t> data, uint8_t* tag) override {
     gcm_context_data context;
-    IMB_AES128_GCM_ENC(GetManager(), &key_, &context, data.data(), data.data(), data.size(), nonce.data(),
-                       associated_data.data(), associated_data.size(), tag, kTagSize);
+    if (prefix.empty()) {
+      return IMB_AES128_GCM_ENC(GetManager(), &key_, &context, data.data(), data.data(), data.size(),
+                                nonce.data(), associated_data.data(), associated_data.size(), tag, kTagSize);
+    }
+    const std::span<uint8_t> suffix = data.subspan(prefix.size());
+    IMB_AES128_GCM_INIT(GetManager(), &key_, &context, nonce.data(), associated_data.data(),
+                        associated_data.size());
+    IMB_AES128_GCM_ENC_UPDATE(GetManager(), &key_, &context, data.data(), prefix.data(), prefix.size());
+    IMB_AES128_GCM_ENC_UPDATE(GetManager(), &key_, &context, suffix.data(), suffix.data(), suffix.size());
+    IMB_AES128_GCM_ENC_FINALIZE(GetManager(), &key_, &context, tag, kTagSize);
   }
 
   bool Decrypt(const Nonce& nonce, std::span<const uint8_t> associated_data,

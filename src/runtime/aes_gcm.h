@@ -20,9 +20,10 @@ class AesGcm {
 
   virtual ~AesGcm() = default;
 
-  // Encrypts `data` in place and writes kTagSize bytes to `tag`.
-  virtual void Encrypt(const Nonce& nonce, std::span<const uint8_t> associated_data, std::span<uint8_t> data,
-                       uint8_t* tag) = 0;
+  // Encrypts `data` in place and writes kTagSize bytes to `tag`. `prefix` stands for the start of `data`,
+  // which saves a copy.
+  virtual void Encrypt(const Nonce& nonce, std::span<const uint8_t> associated_data,
+                       std::span<const uint8_t> prefix, std::span<uint8_t> data, uint8_t* tag) = 0;
   // Returns false if `tag` is wrong; `plaintext` must then be discarded.
   [[nodiscard]] virtual bool Decrypt(const Nonce& nonce, std::span<const uint8_t> associated_data,
                                      std::span<const uint8_t> ciphertext, const uint8_t* tag,

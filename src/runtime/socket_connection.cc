@@ -75,13 +75,18 @@ void SocketConnection::SetReceivePaused(bool paused) {
 
 void SocketConnection::Receive() {
   ScratchBuffers& scratch = GetScratchBuffers();
+  const size_t missing_size = receiver_->GetMissingByteCount();
+  uint8_t* destination = socket_.tls || missing_size < EventLoop::kMaxBatchSize
+                             ? nullptr
+                             : receiver_->GetMissingByteDestination();
   const size_t max_size =
-      std::min(receiver_->GetMissingByteCount() + EventLoop::kMaxBatchSize, kMaxTransferSize);
-  const ssize_t size = recv(socket_.descriptor.get(), scratch.input.data(), max_size, MSG_DONTWAIT);
+      std::min(missing_size + (destination == nullptr ? EventLoop::kMaxBatchSize : 0), kMaxTransferSize);
+  if (destination == nullptr) destination = scratch.input.data();
+  const ssize_t size = recv(socket_.descriptor.get(), destination, max_size, MSG_DONTWAIT);
   if (size < 0 && errno == EAGAIN) return;
   if (size <= 0) return Close(size == 0 ? CreatePeerClosedError() : CreateSocketError("recv", errno));
   RecordTransfer(size, std::cmp_equal(size, max_size));
-  const std::span<const uint8_t> bytes(scratch.input.data(), size);
+  const std::span<const uint8_t> bytes(destination, size);
   if (!socket_.tls) return receiver_->HandleBytes(bytes);
 
   const absl::StatusOr<std::span<uint8_t>> plaintext = socket_.tls->Decrypt(bytes, scratch.tls_output);

@@ -69,14 +69,15 @@ TlsRecordLayer::TlsRecordLayer(const TrafficSecret& send_secret, const TrafficSe
   receiver_.SetSecret(receive_secret);
 }
 
-size_t TlsRecordLayer::SealRecord(uint8_t* record, size_t content_size, uint8_t content_type) {
+size_t TlsRecordLayer::SealRecord(uint8_t* record, size_t content_size, uint8_t content_type,
+                                  std::span<const uint8_t> source) {
   const std::span<uint8_t> inner_plaintext(record + kHeaderSize, content_size + 1);
   inner_plaintext.back() = content_type;
   const size_t length = inner_plaintext.size() + AesGcm::kTagSize;
   std::ranges::copy(kHeaderPrefix, record);
   record[3] = length >> 8;
   record[4] = length;
-  sender_.cipher->Encrypt(sender_.TakeNonce(), {record, kHeaderSize}, inner_plaintext,
+  sender_.cipher->Encrypt(sender_.TakeNonce(), {record, kHeaderSize}, source, inner_plaintext,
                           &inner_plaintext.back() + 1);
   return kHeaderSize + length;
 }
@@ -84,14 +85,19 @@ size_t TlsRecordLayer::SealRecord(uint8_t* record, size_t content_size, uint8_t 
 std::span<uint8_t> TlsRecordLayer::Encrypt(std::span<const iovec> plaintext, std::span<uint8_t> output) {
   size_t record_offset = 0;
   size_t content_size = 0;
+  std::span<const uint8_t> source;  // The content, if one vector has all of it.
   const auto append_content = [&](std::span<const uint8_t> bytes) {
     SW_CHECK(record_offset + kRecordOverhead + content_size + bytes.size() <= output.size());
-    std::memcpy(&output[record_offset + kHeaderSize + content_size], bytes.data(), bytes.size());
+    if (bytes.size() == kMaxContentSize) {
+      source = bytes;
+    } else {
+      std::memcpy(&output[record_offset + kHeaderSize + content_size], bytes.data(), bytes.size());
+    }
     content_size += bytes.size();
   };
   const auto finish_record = [&] {
-    record_offset +=
-        SealRecord(&output[record_offset], std::exchange(content_size, 0), SSL3_RT_APPLICATION_DATA);
+    record_offset += SealRecord(&output[record_offset], std::exchange(content_size, 0),
+                                SSL3_RT_APPLICATION_DATA, std::exchange(source, {}));
     if (sender_.sequence < records_per_key_) return;
     append_content(kKeyUpdateMessage);
     record_offset += SealRecord(&output[record_offset], std::exchange(content_size, 0), SSL3_RT_HANDSHAKE);

@@ -42,8 +42,10 @@ class TlsRecordLayer {
     uint64_t sequence = 0;
   };
 
-  // Turns the content at offset kHeaderSize of `record` into a record, and returns its size.
-  size_t SealRecord(uint8_t* record, size_t content_size, uint8_t content_type);
+  // Turns the content at offset kHeaderSize of `record` into a record, and returns its size. If
+  // `source` is not empty, the content is there instead.
+  size_t SealRecord(uint8_t* record, size_t content_size, uint8_t content_type,
+                    std::span<const uint8_t> source = {});
   // Returns the size of the application data written to `output`.
   absl::StatusOr<size_t> OpenRecord(std::span<const uint8_t> record, std::span<uint8_t> output);
   absl::Status HandleControlRecord(uint8_t content_type, std::span<const uint8_t> content);

@@ -142,7 +142,9 @@ TEST(AesGcmTest, ImplementationsAgree) {
     for (const uint8_t index : {0, 1}) {
       const AesGcm::Nonce nonce{index, static_cast<uint8_t>(size)};
       Bytes data = GenerateBytes(size), plaintext(size), tag(AesGcm::kTagSize);
-      ciphers[index]->Encrypt(nonce, header, data, tag.data());
+      const Bytes prefix(data.begin(), data.begin() + size / 2);
+      std::fill_n(data.begin(), prefix.size(), 0);
+      ciphers[index]->Encrypt(nonce, header, prefix, data, tag.data());
       EXPECT_TRUE(ciphers[1 - index]->Decrypt(nonce, header, data, tag.data(), plaintext.data()));
       EXPECT_EQ(plaintext, GenerateBytes(size));
       tag.back() ^= 1;
