@@ -129,6 +129,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     membership_.AddToStatus(status);
     for (ReplicaStatus& replica : status.replicas)
       replica.is_resync_stuck = watchdog_.IsStuck(replica.replica_id);
+    for (const auto& [sequence, write] : write_path_.pending_writes()) {
+      if (write->origin == WriteOrigin::kWriteBack) status.unreconciled_bytes += write->range.length;
+    }
     status.scrub_remaining_bytes = scrubber_.GetRemainingByteCount();
     snapshots_.AddToStatus(status);
     if (recovery_) recovery_->AddToStatus(status);
