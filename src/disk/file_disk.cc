@@ -44,11 +44,14 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
                : MonotonicTime{};
   }
 
-  void StartOperation(Opcode opcode, ByteRange range, BufferList buffers, StatusCallback callback) {
+  // `is_deferrable` is set for an operation that requests rarely wait for.
+  void StartOperation(Opcode opcode, ByteRange range, BufferList buffers, StatusCallback callback,
+                      bool is_deferrable = false) {
     SW_CHECK(range.FitsIn(file_.size) && range.IsAligned(file_.sector_size));
     auto operation = std::make_unique<FileOperation>();
     operation->queue = shared_from_this();
     operation->opcode = opcode;
+    operation->is_deferrable = is_deferrable || opcode == Opcode::kWrite;
     operation->range = range;
     operation->buffers = std::move(buffers);
     operation->callback = std::move(callback);
@@ -86,6 +89,7 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
 
     std::shared_ptr<FileQueue> queue;
     Opcode opcode{};
+    bool is_deferrable = false;
     ByteRange range;
     BufferList buffers;
     absl::InlinedVector<iovec, 2> vectors;
@@ -153,13 +157,13 @@ class FileQueue : public std::enable_shared_from_this<FileQueue> {
 
   // tmpfs has no device to wait for, but io_uring would hand each of its operations to a kernel worker.
   void SubmitToLoop(std::unique_ptr<FileOperation> operation) {
-    const bool is_write_back = operation->opcode == Opcode::kWrite;
+    const bool is_deferrable = operation->is_deferrable;
     Task execute = [this, operation = std::move(operation)]() mutable {
       const ssize_t result = ExecuteInMemory(*operation);
       Complete(std::move(operation), result < 0 ? -errno : static_cast<int>(result));
     };
-    // Otherwise a chain of writes would hold up the iteration's replies.
-    is_write_back ? loop_.PostFlush(std::move(execute)) : loop_.Post(std::move(execute));
+    // Otherwise a chain of write-back's reads and writes would hold up the iteration's replies.
+    is_deferrable ? loop_.PostFlush(std::move(execute)) : loop_.Post(std::move(execute));
   }
 
   ssize_t ExecuteInMemory(const FileOperation& operation) const {
@@ -245,12 +249,14 @@ class FileDisk final : public Disk {
   bool IsRemoved() const override { return queue_->IsRemoved(); }
   MonotonicTime GetFileSystemProgressTime() const override { return queue_->GetFileSystemProgressTime(); }
 
-  void Read(ByteRange range, TrafficClass /*traffic_class*/, ResultCallback<Buffer> callback) override {
+  void Read(ByteRange range, TrafficClass traffic_class, ResultCallback<Buffer> callback) override {
     Buffer buffer = Buffer::Allocate(range.length);
-    queue_->StartOperation(Opcode::kRead, range, {buffer},
-                           [buffer, callback = std::move(callback)](const absl::Status& status) mutable {
-                             status.ok() ? callback(std::move(buffer)) : callback(status);
-                           });
+    queue_->StartOperation(
+        Opcode::kRead, range, {buffer},
+        [buffer, callback = std::move(callback)](const absl::Status& status) mutable {
+          status.ok() ? callback(std::move(buffer)) : callback(status);
+        },
+        /*is_deferrable=*/traffic_class == TrafficClass::kMetadata);
   }
 
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass /*traffic_class*/,
