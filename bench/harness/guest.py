@@ -14,6 +14,7 @@ from .guest_image import INITRAMFS_PATH, KERNEL_PATH, READY_MARKER, build_guest_
 # a live migration can corrupt guest memory. See journal/live-migration.md.
 MEMORY_SIZE = "262152K"
 BOOT_TIMEOUT_SECONDS = 300
+KERNEL_ARGUMENTS = "console=ttyS0 loglevel=1 panic=-1 no_timer_check"
 
 
 def build_nbd_arguments(nbd_uri: str) -> list[str]:
@@ -53,7 +54,7 @@ class Guest:
                 "-object", f"memory-backend-memfd,id=memory,size={memory_size},share=on",
                 "-machine", "q35,memory-backend=memory", "-m", memory_size,
                 "-kernel", str(kernel_path), "-initrd", str(initramfs_path),
-                "-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check",
+                "-append", KERNEL_ARGUMENTS,
                 "-chardev", f"socket,id=console,fd={qemu_console.fileno()}", "-serial", "chardev:console",
                 "-chardev", f"socket,id=monitor,fd={qemu_monitor.fileno()}", "-mon", "monitor,mode=control",
                 *qemu_arguments,

@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from .guest import Guest
+from .guest import KERNEL_ARGUMENTS, Guest
 from .guest_image import IMAGE_DIRECTORY, download_kernel, pack_initramfs
 from .paths import REPOSITORY_ROOT, SIDEWINDER_EXECUTABLE
 
@@ -73,7 +73,9 @@ class HostGuest(Guest):
             copy_programs(root)
             shutil.copy(kernel_directory / "nbd.ko", root)
             initramfs.write_bytes(pack_initramfs(root, modules=()))
-            super().__init__(["-smp", "2", "-cpu", CPU_MODEL], memory_size="2G",
+            # With two emulated CPUs, Linux would read every time from the HPET, which is slow.
+            kernel_arguments = f"{KERNEL_ARGUMENTS} tsc=reliable mitigations=off"
+            super().__init__(["-smp", "2", "-cpu", CPU_MODEL, "-append", kernel_arguments], memory_size="2G",
                              boot_files=(kernel_directory / "vmlinuz", initramfs))
         self.run("ip link set lo up && chmod 755 / && chmod 1777 /tmp")
 
