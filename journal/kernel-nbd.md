@@ -19,7 +19,7 @@ When a socket dies, the driver repeats a request that it has already sent only f
 | **No driver timeout, and 750 ms in the queue's `io_timeout`** | Chosen. The handler never closes the connection, and repeats requests soon after a reconnect. |
 
 The prototype's 2.0 s has a cause: `blk_add_timer` rounds its first expiry up by 256 jiffies, which is 1.02 s. Hence 750 ms, for a bound of 1.8 s. With two servers paused for 4 s, the
-device waited 4.4 to 4.5 s and kept its connection. At 25 IOPS and depth 128, requests waited up to 10 s and none was repeated. With one server frozen, the longest wait was 0.53 to 0.66 s.
+device waited 4.4 to 4.6 s and kept its connection. At 25 IOPS and depth 128, requests waited up to 10 s and none was repeated. With one server frozen, the longest wait was 0.53 to 0.89 s.
 
 The choice has two costs. The kernel logs each waiting request every 750 ms, without a rate limit. And the daemon needs `CAP_DAC_OVERRIDE` for sysfs, beside `CAP_SYS_ADMIN`.
 A privileged helper would keep the daemon unprivileged, at the price of a second service and a protocol. It is the next step if the capabilities are not acceptable.
@@ -51,6 +51,11 @@ have no device. Removing the link is the one atomic step of a revocation.
 
 The kernel does not reuse an index while the old device is open, so an old opener never reaches another volume. It sends `NBD_CMD_DISC` while it fails its requests, so the session treats that as
 an abandoned connection, whose waiting writes must not run.
+
+## Speed
+
+The [manual](../docs/block-devices.md#speed) has the second of two runs against the NBD socket. The first gave medians of 0.64, 1.09, 1.00, 1.09, 1.01 and 0.98 in the same order. Only the loss on
+reads at depth 1 repeats; the emulated guest's noise hides the rest.
 
 ## Memory pressure
 
