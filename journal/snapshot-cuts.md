@@ -91,4 +91,4 @@ in-sync replicas were opened without storing the fence.
 - Damage that a guest's read finds in inherited data is repaired in the head. The snapshot keeps it until a scrub, backfill or merge reads it.
 - A scrub counts the bytes in which intact copies of a snapshot differ, and cannot repair them.
 - A backfilled chain has one more ancestor than its source, so a volume needs fewer than 256 snapshots.
-- Exports, snapshots of several volumes, and copies of a much-cloned snapshot on further disks are not built.
+- Exports and snapshots of several volumes are not built.

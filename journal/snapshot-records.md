@@ -82,8 +82,7 @@ plus its ancestors: a snapshot empties the head, which would otherwise look like
 A snapshot is refused if rewriting the volume's *data* would take a disk over 95%. Its size would be the safer measure,
 but then a thin volume that is larger than its disk could never have a snapshot.
 
-The design let a clone exceed `overcommit_ratio` and moved it at once. No rule of the automatic moves does that yet, so
-such a clone is refused.
+The design let a clone exceed `overcommit_ratio` and moved it at once. That came with [clone spreading](clone-spreading.md).
 
 With disks on tmpfs and a 2 GiB image with 512 MiB of data, in three runs each: a snapshot took 0.05–0.08 s, attached
 or not; a clone of 100 GiB took 0.15–0.16 s with its attach and first read; 20 clones in turn, 3.0–3.2 s.

@@ -1,6 +1,7 @@
 #include "controller/controller_metrics.h"
 
 #include "absl/strings/ascii.h"
+#include "policy/clone_parents.h"
 #include "policy/snapshot_catalog.h"
 
 namespace sidewinder {
@@ -93,7 +94,8 @@ void WriteSnapshotMetrics(const FleetCache& cache, MetricsWriter& writer) {
   std::vector<std::pair<const pb::VolumeRecord*, const pb::SnapshotRecord*>> snapshots;
   for (const SharedVolume& volume : fleet.volumes) {
     for (const pb::SnapshotRecord& snapshot : volume->catalog().snapshots()) {
-      if (IsSnapshotVisible(snapshot)) snapshots.emplace_back(volume.get(), &snapshot);
+      if (IsSnapshotVisible(snapshot) && !IsCopyVolume(*volume))
+        snapshots.emplace_back(volume.get(), &snapshot);
     }
   }
   const auto end = snapshots.begin() + std::min(snapshots.size(), kMaxSeriesCount);

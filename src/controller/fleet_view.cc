@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "base/units.h"
 #include "controller/controller_session.h"
+#include "policy/clone_parents.h"
 #include "policy/cluster_health.h"
 #include "policy/owner_suspension.h"
 #include "policy/redundancy.h"
@@ -38,6 +39,7 @@ bool MatchesRecordFilters(const admin::ListVolumesRequest& request, const pb::Vo
   };
   const std::string& name = volume.layout().name();
   return name.starts_with(request.name_prefix()) &&
+         (!IsCopyVolume(volume) || request.name_prefix().starts_with(kCopyVolumePrefix)) &&
          name.find(request.name_substring()) != std::string::npos &&
          (MatchesFilter(request.host(), volume.owner_host()) || request.host() == GetSuspendedHost(volume)) &&
          (request.server().empty() || std::ranges::any_of(volume.layout().replicas(), matches_location));

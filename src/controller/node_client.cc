@@ -217,22 +217,17 @@ pb::ReplicaRequest NodeClient::MakeLabelledRequest(const pb::VolumeLayout& layou
 }
 
 absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
-                                       bool is_replacement) {
+                                       bool is_replacement, const CloneParent& parent) {
   pb::ReplicaRequest request = MakeLabelledRequest(layout, replica);
   request.set_is_replacement(is_replacement);
+  // A server of an earlier release would ignore the parent, but it cannot mount a disk with snapshots.
+  request.set_parent_replica_id(parent.replica.replica_id());
+  request.set_parent_snapshot_id(parent.snapshot_id);
+  request.set_origin_snapshot_id(parent.origin_snapshot_id);
   SW_RETURN_IF_ERROR(ChangeReplica(replica.server(), NodeMethod::kCreateReplica, request));
   if (const SharedVolume volume = cache_.FindVolumeById(layout.volume_id()))
     SendGrant(replica.server(), *volume);
   return absl::OkStatus();
-}
-
-absl::Status NodeClient::CreateClone(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
-                                     ReplicaId parent_replica_id, SnapshotId snapshot_id) {
-  pb::ReplicaRequest request = MakeLabelledRequest(layout, replica);
-  request.set_parent_replica_id(parent_replica_id);
-  request.set_parent_snapshot_id(snapshot_id);
-  // A server of an earlier release would ignore the parent, but it cannot mount a disk with snapshots.
-  return ChangeReplica(replica.server(), NodeMethod::kCreateReplica, request);
 }
 
 absl::Status NodeClient::DeleteSnapshot(VolumeId volume_id, const pb::ReplicaLocation& replica,

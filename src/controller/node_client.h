@@ -2,6 +2,7 @@
 
 #include "controller/node_transport.h"
 #include "controller/storage/fleet_cache.h"
+#include "policy/clone_parents.h"
 #include "service/call_outcome.h"
 #include "service/identity.h"
 
@@ -53,11 +54,9 @@ class NodeClient {
   absl::StatusOr<pb::StoredReplica> GetStoredReplica(VolumeId volume_id, const pb::ReplicaLocation& replica);
   // Tells `server` the owner of `volume`. If that fails, its next heartbeat does.
   void SendGrant(const std::string& server, const pb::VolumeRecord& volume);
+  // With a `parent`, which must be on the same disk, the replica starts as its clone.
   absl::Status CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
-                             bool is_replacement = false);
-  // `parent_replica_id` is on the disk of `replica`, and has the snapshot.
-  absl::Status CreateClone(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
-                           ReplicaId parent_replica_id, SnapshotId snapshot_id);
+                             bool is_replacement = false, const CloneParent& parent = {});
   absl::Status DeleteSnapshot(VolumeId volume_id, const pb::ReplicaLocation& replica, SnapshotId snapshot_id);
   absl::Status SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
   // `source_replica_id` is on the disk of `target`.

@@ -323,13 +323,20 @@ std::vector<RepairStep> AutomaticMovePlanner::PlanMoves(const FleetSnapshot& fle
   next_plan_time_ =
       current_time + std::max(kMinPlanInterval, kPlanIntervalPerVolume * std::ssize(fleet.volumes));
   const std::vector<RepairStep> pending_steps = UpdatePendingMoves(fleet, current_time);
+  if (IsRestoreInProgress(fleet)) return {};
+  const CloneCensus census = CountClones(fleet, policy_.overcommit_ratio);
+  copy_volume_steps_ = PlanCopyVolumeDeletions(census, fleet.topology, unix_milliseconds);
   if (fleet.topology.cluster.are_automatic_moves_paused()) return {};
   const std::vector<const MoveRule*> rules = ListTriggeredRules(fleet, policy_, random_);
-  if (rules.empty() || IsRestoreInProgress(fleet)) return {};
+  const bool spreads_clones = census.NeedsPlan() && !AreRebuildsSuspended(fleet.topology, policy_);
+  if (rules.empty() && !spreads_clones) return {};
   MovePlan plan(fleet, policy_.overcommit_ratio, random_, pending_steps);
   for (PlannedDisk& disk : plan.disks())
     disk.is_usable &= !target_retry_times_.contains(disk.report->disk_id());
   for (const MoveRule* rule : rules) MoveRulePass(*rule, plan, random_, unix_milliseconds).AddMoves();
+  if (spreads_clones)
+    std::ranges::move(AddCloneMoves(census, policy_.overcommit_ratio, plan),
+                      std::back_inserter(copy_volume_steps_));
   for (const RepairStep& step : plan.steps()) {
     CountRareBranch("control.automatic_move");
     pending_moves_.push_back({step, current_time});

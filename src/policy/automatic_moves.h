@@ -1,11 +1,12 @@
 #pragma once
 
-#include "policy/move_plan.h"
+#include "policy/clone_spreading.h"
 
 namespace sidewinder {
 
 // Moves replicas off disks that are running out of space, that flap, or that are overloaded, in that order,
-// and then out of failure domains that they should not share. Deterministic. See journal/automatic-moves.md.
+// and then out of failure domains that they should not share, and spreads clones. Deterministic. See
+// journal/automatic-moves.md.
 class AutomaticMovePlanner {
  public:
   AutomaticMovePlanner(const ControlPolicy& policy, uint64_t seed) : policy_(policy), random_(seed) {}
@@ -14,6 +15,8 @@ class AutomaticMovePlanner {
   // failed. Assesses no volume while nothing needs a move.
   std::vector<RepairStep> PlanMoves(const FleetSnapshot& fleet, MonotonicTime current_time,
                                     uint64_t unix_milliseconds);
+  // Returns the other steps that the calls of PlanMoves have found since the last call.
+  std::vector<CopyVolumeStep> TakeCopyVolumeSteps() { return std::exchange(copy_volume_steps_, {}); }
 
  private:
   struct PendingMove {
@@ -28,6 +31,7 @@ class AutomaticMovePlanner {
   std::mt19937_64 random_;
   MonotonicTime next_plan_time_;
   std::vector<PendingMove> pending_moves_;
+  std::vector<CopyVolumeStep> copy_volume_steps_;
   // The disks on which a move could not start, and until when they are no target.
   absl::flat_hash_map<DiskId, MonotonicTime> target_retry_times_;
 };

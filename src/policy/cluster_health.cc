@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <numeric>
 
 #include "base/cluster_id.h"
+#include "policy/clone_parents.h"
 #include "policy/etcd_restart.h"
 #include "policy/failure_domains.h"
 #include "policy/move_history.h"
@@ -300,6 +302,7 @@ void FindDomainConflicts(const FleetSnapshot& fleet, Findings& findings) {
 
 void CountSnapshots(const FleetSnapshot& fleet, ClusterStatus& status, Findings& findings) {
   for (const SharedVolume& volume : fleet.volumes) {
+    if (IsCopyVolume(*volume)) continue;
     const pb::SnapshotCatalog& catalog = volume->catalog();
     const int degraded_count = CountDegradedSnapshots(*volume, fleet.topology);
     status.set_snapshot_count(status.snapshot_count() +
@@ -318,11 +321,12 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
   for (const SharedVolume& volume : fleet.volumes) {
     const VolumeHealth health = AssessVolume(*volume, fleet.topology);
     const std::string& name = volume->layout().name();
-    ++state_counts[health.state];
+    if (!IsCopyVolume(*volume)) ++state_counts[health.state];
     const bool is_attached = !GetGuestHost(*volume).empty();
     status.set_attached_volume_count(status.attached_volume_count() + is_attached);
     status.set_moving_volume_count(status.moving_volume_count() + HasRetiringReplica(*volume));
-    status.set_damaged_volume_count(status.damaged_volume_count() + (health.is_settled && health.has_damage));
+    status.set_damaged_volume_count(status.damaged_volume_count() +
+                                    (health.is_settled && health.has_damage && !IsCopyVolume(*volume)));
     for (const ReplicaAssessment& replica : health.replicas) {
       if (replica.location->retiring()) continue;
       status.set_resync_remaining_bytes(status.resync_remaining_bytes() +
@@ -350,6 +354,7 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
     findings.AddIf(!fleet.topology.IsVerified(*volume), kRestoreUnverified, name);
     findings.AddIf(DependsOnRestart(*volume, fleet.topology), kEtcdRestartUnconfirmed, name);
   }
+  status.set_volume_count(std::reduce(state_counts.begin(), state_counts.end()));
   status.set_healthy_volume_count(state_counts[Volume::HEALTHY]);
   status.set_degraded_volume_count(state_counts[Volume::DEGRADED]);
   status.set_resyncing_volume_count(state_counts[Volume::RESYNCING]);
@@ -377,7 +382,6 @@ ClusterStatus SummarizeFleet(const FleetSnapshot& fleet, const ControlPolicy& po
   status.set_server_count(topology.servers.size());
   status.set_automatic_moves_paused(topology.cluster.are_automatic_moves_paused());
   status.set_host_count(topology.hosts.size());
-  status.set_volume_count(fleet.volumes.size());
   for (const auto& [name, server] : topology.servers)
     CountServer(DescribeServer(*server, topology), status, findings);
   for (const std::string& name : topology.ListUnregisteredServers()) findings.AddIf(true, kServerDown, name);

@@ -16,6 +16,8 @@ const char* DescribeMoveCause(pb::MoveCause cause) {
       return "the disk keeps becoming unavailable";
     case pb::MOVE_CAUSE_FAILURE_DOMAIN:
       return "the replica shares a failure domain with another one or with its host";
+    case pb::MOVE_CAUSE_CLONES:
+      return "the disk has too many clones";
     default:
       return "rebalance";
   }
@@ -128,13 +130,15 @@ bool MovePlan::CanPlace(const PlacementRequest& request, const Disk& target) con
          placer_.HasCapacity(*target.server, *target.report, request);
 }
 
-void MovePlan::AddMove(const Replica& replica, const Disk& target, pb::MoveCause cause) {
+void MovePlan::AddMove(const Replica& replica, const Disk& target, pb::MoveCause cause,
+                       const CloneParent& parent) {
   steps_.push_back({.kind = RepairStep::Kind::kReplace,
                     .volume = replica.volume,
                     .replica = placer_.MakeLocation(*target.server, *target.report),
                     .old_replica_id = replica.location->replica_id(),
                     .reason = DescribeMoveCause(cause),
-                    .cause = cause});
+                    .cause = cause,
+                    .parent = parent});
   CountStep(steps_.back());
 }
 

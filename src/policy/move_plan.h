@@ -56,7 +56,9 @@ class MovePlan {
   // Whether `target` meets the constraints of placement. It must be outside the domain of
   // `request.guest_host`.
   bool CanPlace(const PlacementRequest& request, const Disk& target) const;
-  void AddMove(const Replica& replica, const Disk& target, pb::MoveCause cause);
+  // `parent` is as in RepairStep.
+  void AddMove(const Replica& replica, const Disk& target, pb::MoveCause cause,
+               const CloneParent& parent = {});
 
  private:
   void IndexVolume(const SharedVolume& volume);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "policy/clone_parents.h"
 #include "policy/failed_placements.h"
 #include "policy/outage_tracker.h"
 #include "policy/owner_suspension.h"
@@ -31,6 +32,8 @@ struct RepairStep {
   std::string host;
   pb::MoveCause cause = pb::MOVE_CAUSE_OTHER;  // For kReplace.
   int replica_count = 0;  // For kReplace: if not 0, the count that the volume gets with this replica.
+  CloneParent
+      parent;  // For kReplace: if set, `replica` starts as its clone, and the resync copies what differs.
 };
 
 // Plans rebuilds, drains and the repair of detached volumes. Deterministic.

@@ -96,7 +96,11 @@ void DiskConnection::HandleStreamRequest(Frame request) {
 
 size_t DiskConnection::AnswerAllocationQuery(const FrameHeader& request) {
   const auto ranges = disk_.store->GetAllocatedRanges(stream_->replica().id(), request.range());
-  SendResult(request, SerializeMessage(EncodeRanges(ranges)));
+  pb::RangeList reply = EncodeRanges(ranges);
+  if (const LocalReplica& replica = stream_->replica(); request.IsBackground())
+    disk_.replica_table.snapshots().AddChangesSinceOrigin(replica.id(), replica.metadata().origin(),
+                                                          request.range(), reply);
+  SendResult(request, SerializeMessage(reply));
   size_t step_count = ranges.size();
   for (const ByteRange& range : ranges) step_count += range.length / kMaxDataLength;
   return step_count;

@@ -152,6 +152,10 @@ void ReplicaTable::StartCreate(const pb::ReplicaRequest& request) {
   // Without a base mark, a host would take the empty intent bitmap as the whole difference from a new
   // replica.
   metadata.add_intent_base_marks()->set_replica_id(request.parent_replica_id());
+  pb::ReplicaMetadata::Origin& origin = *metadata.mutable_origin();
+  origin.set_origin_snapshot_id(request.origin_snapshot_id());
+  origin.set_parent_replica_id(request.parent_replica_id());
+  origin.set_parent_snapshot_id(request.parent_snapshot_id());
   store_.GetSnapshotStore().CreateClone(replica_id, metadata.SerializeAsString(),
                                         {request.parent_replica_id(), request.parent_snapshot_id()}, finish);
 }

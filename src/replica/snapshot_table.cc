@@ -140,6 +140,18 @@ absl::Status SnapshotTable::CheckCloneParent(SnapshotKey key, uint64_t size_byte
                                                    size_bytes, copy->description().size_bytes()));
 }
 
+void SnapshotTable::AddChangesSinceOrigin(ReplicaId replica_id, const pb::ReplicaMetadata::Origin& origin,
+                                          ByteRange range, pb::RangeList& allocation) const {
+  const SnapshotKey parent{origin.parent_replica_id(), origin.parent_snapshot_id()};
+  if (origin.origin_snapshot_id() == 0 || !CheckCloneParent(parent, kMaxVolumeSize).ok()) return;
+  const absl::StatusOr<std::vector<ByteRange>> ranges = snapshots_.GetChanges(parent, {replica_id}, range);
+  if (!ranges.ok()) return;
+  pb::RangeList changes = EncodeRanges(*ranges);
+  if (allocation.ByteSizeLong() + changes.ByteSizeLong() > kMaxDataLength / 2) return;
+  allocation.set_origin_snapshot_id(origin.origin_snapshot_id());
+  allocation.mutable_changed_runs()->Swap(changes.mutable_runs());
+}
+
 void SnapshotTable::ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequest& request,
                                  StatusCallback callback) {
   const SnapshotKey key{replica_id, request.description().snapshot_id()};

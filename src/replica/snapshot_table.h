@@ -4,6 +4,7 @@
 
 #include "base/event_loop.h"
 #include "proto/data.pb.h"
+#include "proto/replica.pb.h"
 #include "protocol/frame.h"
 #include "store/snapshot_store.h"
 #include "store/store.h"
@@ -28,6 +29,10 @@ class SnapshotTable {
   void DeleteCopy(SnapshotKey key, StatusCallback callback);
   // Checks that a clone of `size_bytes` can inherit from the copy.
   absl::Status CheckCloneParent(SnapshotKey key, uint64_t size_bytes) const;
+  // Adds to `allocation` what the clone has changed in `range`, if its parent is intact and the reply stays
+  // small enough.
+  void AddChangesSinceOrigin(ReplicaId replica_id, const pb::ReplicaMetadata::Origin& origin, ByteRange range,
+                             pb::RangeList& allocation) const;
 
   // These two serve FrameType::kSetSnapshot and kGetChanges.
   void ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequest& request, StatusCallback callback);

@@ -9,6 +9,7 @@
 #include "controller/operations/move_operations.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/restore_operations.h"
+#include "controller/operations/volume_cloning.h"
 #include "controller/operations/volume_operations.h"
 #include "policy/cluster_health.h"
 #include "policy/etcd_restart.h"
@@ -163,6 +164,9 @@ void LeaderLoop::StartAutomaticMoves(const FleetSnapshot& fleet) {
     jobs_.SubmitIfIdle("move volume " + step.volume->layout().name(),
                        [this, step] { return ExecuteRepairStep(context_, step).status(); });
   }
+  for (const CopyVolumeStep& step : term_->move_planner.TakeCopyVolumeSteps())
+    snapshot_jobs_.SubmitIfIdle("change volume " + step.name,
+                                std::bind_front(ExecuteCopyVolumeStep, context_, step));
 }
 
 void LeaderLoop::StartReclamation(const Topology& topology) {

@@ -7,6 +7,7 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/device_operations.h"
 #include "controller/operations/restore_operations.h"
+#include "policy/clone_parents.h"
 #include "policy/etcd_restart.h"
 #include "policy/guest_hosts.h"
 #include "policy/owner_suspension.h"
@@ -129,6 +130,7 @@ absl::Status UndoAttachment(const ControllerContext& context, const pb::VolumeRe
 
 absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
                                            const admin::AttachVolumeRequest& request) {
+  SW_RETURN_IF_ERROR(CheckNotCopyVolume(request.name()));
   if (request.takeover() && request.standby())
     return absl::InvalidArgumentError("takeover and standby exclude each other");
   const auto check_host = [&] {

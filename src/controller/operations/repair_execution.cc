@@ -54,7 +54,8 @@ absl::Status CreateReplacement(const ControllerContext& context, const RepairSte
   const LabelUpdate update = context.cache.ReadIndex([&](const FleetIndex& index) {
     return PlanAnnouncement(*step.volume, step.replica, index.topology());
   });
-  SW_RETURN_IF_ERROR(context.nodes.CreateReplica(update.layout, step.replica, /*is_replacement=*/true));
+  SW_RETURN_IF_ERROR(
+      context.nodes.CreateReplica(update.layout, step.replica, /*is_replacement=*/true, step.parent));
   if (!WriteLabels(context, update).empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format("no replica of volume {} answers", update.layout.name()));
 }

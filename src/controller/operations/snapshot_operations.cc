@@ -7,6 +7,7 @@
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/volume_operations.h"
+#include "policy/clone_parents.h"
 #include "policy/ownership.h"
 #include "policy/snapshot_health.h"
 
@@ -203,6 +204,7 @@ absl::StatusOr<pb::VolumeRecord> RemoveTemporarySnapshot(const ControllerContext
 absl::StatusOr<admin::Snapshot> CreateSnapshot(const ControllerContext& context,
                                                const admin::SnapshotRequest& request) {
   SW_RETURN_IF_ERROR(ValidateName("snapshot", request.snapshot()));
+  SW_RETURN_IF_ERROR(CheckNotCopyVolume(request.name()));
   admin::SnapshotRequest identified = request;
   if (request.request_id() == 0) identified.set_request_id(GenerateId(GetThreadRandom()));
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, CutSnapshot(context, identified));
@@ -270,7 +272,7 @@ absl::StatusOr<admin::ListSnapshotsReply> ListSnapshots(const ControllerContext&
   const std::string first_name = request.page_token().substr(0, request.page_token().find(' '));
   admin::ListSnapshotsReply reply;
   for (const SharedVolume& volume : fleet.volumes) {
-    if (volume->layout().name() < first_name) continue;
+    if (volume->layout().name() < first_name || (request.volume().empty() && IsCopyVolume(*volume))) continue;
     std::vector<admin::Snapshot> snapshots = DescribeSnapshots(*volume, fleet.topology);
     std::ranges::sort(snapshots, {}, [](const admin::Snapshot& snapshot) {
       return std::pair(snapshot.created_unix_milliseconds(), std::string_view(snapshot.name()));

@@ -11,6 +11,7 @@
 #include "controller/operations/replica_count_operations.h"
 #include "controller/operations/snapshot_operations.h"
 #include "controller/operations/volume_creation.h"
+#include "controller/operations/volume_operations.h"
 #include "policy/fencing.h"
 #include "policy/replica_count.h"
 #include "policy/serial_assignment.h"
@@ -31,44 +32,92 @@ absl::Status CheckCloneSize(const CloneVolumeRequest& request, uint64_t source_s
                   source_size_bytes));
 }
 
-// Returns at most `count` copies on different servers. Those on disks that are being emptied come last.
-absl::StatusOr<std::vector<pb::ReplicaLocation>> ChooseParents(const pb::VolumeRecord& source,
-                                                               const pb::SnapshotRecord& snapshot,
-                                                               const Topology& topology, int count) {
-  std::vector<const pb::ReplicaLocation*> copies = ListAvailableCopies(source, snapshot, topology);
-  std::ranges::stable_sort(copies, {}, [&](const pb::ReplicaLocation* replica) {
-    return std::pair(IsDiskDraining(*topology.FindServer(replica->server()), replica->disk_id()),
-                     replica->retiring());
+int CountCloneReplicas(const FleetIndex& index, SnapshotId snapshot_id, const pb::ReplicaLocation& location) {
+  return std::ranges::count_if(index.ListServerVolumes(location.server()), [&](const SharedVolume& volume) {
+    return volume->origin_snapshot_id() == snapshot_id &&
+           std::ranges::count(ListKeptReplicas(*volume), location.disk_id(), &pb::ReplicaLocation::disk_id) >
+               0;
   });
-  std::vector<pb::ReplicaLocation> parents;
-  for (const pb::ReplicaLocation* replica : copies) {
-    if (std::ssize(parents) == count ||
-        std::ranges::count(parents, replica->server(), &pb::ReplicaLocation::server) > 0)
-      continue;
-    const pb::DiskReport& disk = topology.GetDiskReport(*replica);
-    if (disk.allocated_bytes() > kMaxPlacementAllocatedFraction * disk.capacity_bytes()) {
-      return absl::ResourceExhaustedError(fmt::format(
-          "disk {} of server {} has the snapshot, and is over {:.0f}% full; first move volume {} off it",
-          disk.index(), replica->server(), kMaxPlacementAllocatedFraction * 100, source.layout().name()));
-    }
-    parents.push_back(*replica);
+}
+
+bool IsDiskTooFull(const pb::DiskReport& disk) {
+  return disk.allocated_bytes() > kMaxPlacementAllocatedFraction * disk.capacity_bytes();
+}
+
+// Returns the available sources, best first. Only a random sample is ordered by its clones, which bounds the
+// time, and keeps concurrent requests from all choosing one disk.
+std::vector<CloneParent> RankCloneParents(const ControllerContext& context, const FleetIndex& index,
+                                          const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot,
+                                          uint64_t size_bytes) {
+  constexpr size_t kSampleSize = 12;
+  const Topology& topology = index.topology();
+  const Placer placer(topology, context.policy.overcommit_ratio, GetThreadRandom());
+  std::vector<CloneParent> sources = ListCloneParents(
+      volume, snapshot, index.ListVolumesByPrefix(MakeCopyVolumePrefix(snapshot.snapshot_id())), topology);
+  if (sources.size() > kMaxReplicaCount) std::ranges::shuffle(sources, GetThreadRandom());
+  absl::flat_hash_map<DiskId, std::array<int, 6>> ranks;
+  for (const CloneParent& source : sources) {
+    const pb::ReplicaLocation& replica = source.replica;
+    const pb::ServerRecord& server = *topology.FindServer(replica.server());
+    const pb::DiskReport& disk = topology.GetDiskReport(replica);
+    const int clone_count =
+        ranks.size() < kSampleSize ? CountCloneReplicas(index, snapshot.snapshot_id(), replica) : INT_MAX;
+    ranks[replica.disk_id()] = {IsDiskTooFull(disk),
+                                IsDiskDraining(server, replica.disk_id()),
+                                replica.retiring(),
+                                IsDiskSuspect(server, disk) || topology.GetSnapshotReport(replica).has_damage,
+                                !placer.CheckSpace(replica, size_bytes).ok(),
+                                clone_count};
   }
-  if (!parents.empty()) return parents;
+  std::ranges::stable_sort(sources, {},
+                           [&](const CloneParent& source) { return ranks.at(source.replica.disk_id()); });
+  return sources;
+}
+
+absl::Status CheckParents(const std::vector<CloneParent>& parents, const pb::VolumeRecord& source,
+                          const pb::SnapshotRecord& snapshot, const Topology& topology) {
+  for (const CloneParent& parent : parents) {
+    const pb::DiskReport& disk = topology.GetDiskReport(parent.replica);
+    if (!IsDiskTooFull(disk)) continue;
+    return absl::ResourceExhaustedError(fmt::format(
+        "disk {} of server {} has the snapshot, and is over {:.0f}% full; first move volume {} off it",
+        disk.index(), parent.replica.server(), kMaxPlacementAllocatedFraction * 100, source.layout().name()));
+  }
+  if (!parents.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("no available server has snapshot {}@{}", source.layout().name(), snapshot.name()));
 }
 
-// Leaves in `layout` the replicas that were created. Fails if there is none.
-absl::Status CreateCloneReplicas(const ControllerContext& context,
-                                 const std::vector<pb::ReplicaLocation>& parents, SnapshotId snapshot_id,
-                                 pb::VolumeLayout& layout) {
-  const pb::VolumeLayout planned = layout;
+// A clone cannot choose its disk, so it may pass the overcommit limit until the leader has moved it.
+absl::StatusOr<Reservation> ReserveCloneReplica(const ControllerContext& context,
+                                                const pb::VolumeLayout& layout,
+                                                const pb::ReplicaLocation& replica) {
+  absl::StatusOr<Reservation> reservation = context.reserver.ReserveLocation(layout, replica, /*source=*/{});
+  if (reservation.ok() || !context.cache.ReadIndex([&](const FleetIndex& index) {
+        return CanRelieveOvercommit(index.topology(), context.policy.overcommit_ratio, layout.size_bytes());
+      }))
+    return reservation;
+  return context.reserver.ReserveLocation(layout, replica, /*source=*/{}, /*ignores_overcommit_limit=*/true);
+}
+
+// Adds to `layout` a replica on each of `parents` whose server creates it. Fails if none does.
+absl::StatusOr<std::vector<Reservation>> CreateCloneReplicas(const ControllerContext& context,
+                                                             const std::vector<CloneParent>& parents,
+                                                             pb::VolumeLayout& layout) {
+  pb::VolumeLayout planned = layout;
+  std::vector<Reservation> reservations;
+  for (const CloneParent& parent : parents) {
+    pb::ReplicaLocation& replica = *planned.add_replicas() = parent.replica;
+    replica.set_replica_id(GenerateId(GetThreadRandom()));
+    replica.clear_retiring();
+    replica.clear_is_replaced_for_outage();
+    SW_ASSIGN_OR_RETURN(reservations.emplace_back(), ReserveCloneReplica(context, planned, replica));
+  }
   std::vector<absl::Status> statuses(parents.size());
   RunInParallel(parents.size(), kMaxReplicaCount, [&](size_t index) {
-    statuses[index] = context.nodes.CreateClone(planned, planned.replicas(static_cast<int>(index)),
-                                                parents[index].replica_id(), snapshot_id);
+    statuses[index] = context.nodes.CreateReplica(planned, planned.replicas(static_cast<int>(index)),
+                                                  /*is_replacement=*/false, parents[index]);
   });
-  layout.clear_replicas();
   for (int index = 0; index < planned.replicas_size(); ++index) {
     if (statuses[index].ok()) {
       *layout.add_replicas() = planned.replicas(index);
@@ -76,7 +125,8 @@ absl::Status CreateCloneReplicas(const ControllerContext& context,
       DiscardReplica(context, layout.volume_id(), planned.replicas(index));
     }
   }
-  return layout.replicas().empty() ? statuses.front() : absl::OkStatus();
+  if (layout.replicas().empty()) return statuses.front();
+  return reservations;
 }
 
 absl::StatusOr<pb::VolumeRecord> CloneSnapshot(const ControllerContext& context,
@@ -87,36 +137,31 @@ absl::StatusOr<pb::VolumeRecord> CloneSnapshot(const ControllerContext& context,
   const int replica_count =
       request.replica_count() != 0 ? request.replica_count() : GetReplicaCount(source.layout());
   SW_RETURN_IF_ERROR(CheckControllersSupportCount(context, replica_count));
-  SW_ASSIGN_OR_RETURN(const auto parents, context.cache.ReadIndex([&](const FleetIndex& index) {
-    return ChooseParents(source, snapshot, index.topology(), replica_count);
-  }));
   pb::VolumeLayout layout =
       MakeEmptyLayout(request.name(), std::max(request.size_bytes(), snapshot.size_bytes()), replica_count);
   SetExplicitDiskSerial(layout, request.disk_serial());
   SW_ASSIGN_OR_RETURN(const bool is_quorum,
                       ResolveFencingMode(context, request.fencing(), source.layout().is_quorum_requested()));
   layout.set_is_quorum_requested(is_quorum);
-  std::vector<Reservation> reservations;
-  for (const pb::ReplicaLocation& parent : parents) {
-    pb::ReplicaLocation& replica = *layout.add_replicas() = parent;
-    replica.set_replica_id(GenerateId(GetThreadRandom()));
-    replica.clear_retiring();
-    replica.clear_is_replaced_for_outage();
-    SW_ASSIGN_OR_RETURN(reservations.emplace_back(),
-                        context.reserver.ReserveLocation(layout, replica, /*source=*/{}));
-  }
-  SW_RETURN_IF_ERROR(CreateCloneReplicas(context, parents, snapshot.snapshot_id(), layout));
+  std::vector<CloneParent> parents;
+  SW_RETURN_IF_ERROR(context.cache.ReadIndex([&](const FleetIndex& index) {
+    parents = SelectSeparateParents(RankCloneParents(context, index, source, snapshot, layout.size_bytes()),
+                                    replica_count, index.topology());
+    return CheckParents(parents, source, snapshot, index.topology());
+  }));
+  SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
+                      CreateCloneReplicas(context, parents, layout));
   const std::string detail =
       fmt::format("{} from {}{}{}", FormatSize(layout.size_bytes()), request.source_volume(),
                   snapshot.name().empty() ? "" : "@", snapshot.name());
   return CommitVolume(
       context, layout, request.request_id(),
       {.kind = "volume_created", .volume = request.name(), .detail = detail, .actor = context.actor},
-      /*has_data=*/true);
+      /*has_data=*/true, snapshot.snapshot_id());
 }
 
-absl::StatusOr<pb::VolumeRecord> CloneSource(const ControllerContext& context,
-                                             const CloneVolumeRequest& request) {
+absl::StatusOr<pb::VolumeRecord> CloneRequestedSource(const ControllerContext& context,
+                                                      const CloneVolumeRequest& request) {
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord source, context.store.ReadVolume(request.source_volume()));
   if (!request.source_snapshot().empty()) {
     SW_ASSIGN_OR_RETURN(const pb::SnapshotRecord* snapshot,
@@ -144,9 +189,35 @@ absl::StatusOr<pb::admin::Volume> CloneVolume(const ControllerContext& context,
   if (!request.disk_serial().empty()) SW_RETURN_IF_ERROR(ValidateDiskSerial(request.disk_serial()));
   SW_ASSIGN_OR_RETURN(auto volume, FindCreatedVolume(context, request.name(), request.request_id()));
   if (!volume) {
-    SW_ASSIGN_OR_RETURN(volume, CloneSource(context, request));
+    SW_ASSIGN_OR_RETURN(volume, CloneRequestedSource(context, request));
   }
   return DescribeUpdatedVolume(context, *volume);
+}
+
+absl::Status ExecuteCopyVolumeStep(const ControllerContext& context, const CopyVolumeStep& step) {
+  if (step.kind == CopyVolumeStep::Kind::kDelete) {
+    pb::admin::DeleteVolumeRequest request;
+    request.set_name(step.name);
+    request.set_volume_id(step.volume_id);
+    return DeleteVolumeAndSnapshots(context, request);
+  }
+  if (step.kind == CopyVolumeStep::Kind::kSnapshot) {
+    pb::admin::SnapshotRequest request;
+    request.set_name(step.name);
+    request.set_snapshot(kCopySnapshotName);
+    request.set_request_id(GenerateId(GetThreadRandom()));
+    const absl::Status status = CutSnapshot(context, request).status();
+    return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+  }
+  const absl::Status status = context.store.ReadVolume(step.name).status();
+  if (!absl::IsNotFound(status)) return status;
+  pb::VolumeLayout layout = MakeEmptyLayout(step.name, step.size_bytes, kDefaultReplicaCount);
+  SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
+                      CreateCloneReplicas(context, step.sources, layout));
+  return CommitVolume(context, layout, /*request_id=*/0,
+                      {.kind = "volume_created", .volume = step.name, .detail = "to spread clones"},
+                      /*has_data=*/true)
+      .status();
 }
 
 }  // namespace sidewinder

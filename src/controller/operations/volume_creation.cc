@@ -10,6 +10,7 @@
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/replica_count_operations.h"
 #include "controller/operations/request_history.h"
+#include "policy/clone_parents.h"
 #include "policy/etcd_restart.h"
 #include "policy/replica_count.h"
 #include "policy/replica_loss.h"
@@ -186,6 +187,7 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
 absl::StatusOr<std::optional<pb::VolumeRecord>> FindCreatedVolume(const ControllerContext& context,
                                                                   const std::string& name,
                                                                   uint64_t request_id) {
+  SW_RETURN_IF_ERROR(CheckNotCopyVolume(name));
   SW_RETURN_IF_ERROR(context.cache.CheckReady());
   // Runs first, since the record of a restore ends the wait, and then fails the read.
   const absl::Status name_status = WaitForRestoreDetection(context);
@@ -212,7 +214,8 @@ pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes, i
 
 absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
                                               const pb::VolumeLayout& layout, uint64_t request_id,
-                                              const EventFields& event, bool has_data) {
+                                              const EventFields& event, bool has_data,
+                                              SnapshotId origin_snapshot_id) {
   bool is_repeated = false;  // Then the cache may lack a deletion.
   const auto stored = context.store.UpdateValue(MakeVolumeKey(layout.name()), [&](Transaction& transaction) {
     if (transaction.value.has_volume()) {
@@ -224,6 +227,7 @@ absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
     pb::VolumeRecord& volume = *transaction.value.mutable_volume() =
         MakeVolumeRecord(layout, GetUnixMilliseconds());
     volume.set_restore_id(context.cache.GetRestoreId());
+    volume.set_origin_snapshot_id(origin_snapshot_id);
     if (has_data) volume.set_unused_assignment_sequence(1);
     if (std::exchange(is_repeated, true)) context.cache.SynchronizeWithEtcd();
     SW_RETURN_IF_ERROR(FollowDeletions(context, request_id, transaction));

@@ -21,6 +21,7 @@ pb::VolumeLayout MakeEmptyLayout(const std::string& name, uint64_t size_bytes, i
 // Stores the record of a new volume whose replicas exist, or discards them if the name is in use.
 absl::StatusOr<pb::VolumeRecord> CommitVolume(const ControllerContext& context,
                                               const pb::VolumeLayout& layout, uint64_t request_id,
-                                              const EventFields& event, bool has_data = false);
+                                              const EventFields& event, bool has_data = false,
+                                              SnapshotId origin_snapshot_id = 0);
 
 }  // namespace sidewinder

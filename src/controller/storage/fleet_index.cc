@@ -111,6 +111,14 @@ SharedVolume FleetIndex::FindVolumeByName(const std::string& name) const {
   return entry == volumes_by_name_.end() ? nullptr : entry->second;
 }
 
+std::vector<SharedVolume> FleetIndex::ListVolumesByPrefix(const std::string& prefix) const {
+  std::vector<SharedVolume> volumes;
+  for (auto entry = volumes_by_name_.lower_bound(prefix);
+       entry != volumes_by_name_.end() && entry->first.starts_with(prefix); ++entry)
+    volumes.push_back(entry->second);
+  return volumes;
+}
+
 SharedVolume FleetIndex::FindVolumeById(VolumeId volume_id) const {
   const auto entry = volumes_by_id_.find(volume_id);
   return entry == volumes_by_id_.end() ? nullptr : entry->second;

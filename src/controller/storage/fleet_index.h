@@ -30,6 +30,7 @@ class FleetIndex {
   // Both return null for an unknown volume.
   SharedVolume FindVolumeByName(const std::string& name) const;
   SharedVolume FindVolumeById(VolumeId volume_id) const;
+  std::vector<SharedVolume> ListVolumesByPrefix(const std::string& prefix) const;
   // The volumes of which `host` is the owner or the standby.
   std::vector<SharedVolume> ListHostVolumes(const std::string& host) const;
   // The volumes with a replica on `server`, in the layout or kept outside it, sorted by id.

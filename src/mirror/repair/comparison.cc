@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/coverage.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -72,6 +73,7 @@ void Comparison::HandleAllocationReply(Replica& replica, ByteRange window, const
     return;
   }
   for (const ByteRange range : *ranges) allocated_blocks.Add(range);
+  if (skips_inherited_blocks_) RecordOrigin(reply);
   if (const std::optional<uint64_t> next_offset = FindNextWindow(window.end())) {
     return RequestAllocation(replica, *next_offset, std::move(allocated_blocks));
   }
@@ -79,7 +81,22 @@ void Comparison::HandleAllocationReply(Replica& replica, ByteRange window, const
   allocated_everywhere_.Intersect(allocated_blocks);
   allocations_[replica.slot_index] = std::move(allocated_blocks);
   if (--missing_allocation_count_ > 0 || IsInterrupted()) return;
+  if (skips_inherited_blocks_) {
+    CountRareBranch("mirror.inherited_blocks_skipped");
+    allocated_anywhere_.Intersect(changed_anywhere_);
+  }
   handle_unallocated_(ExtractBlocksOutside(remaining_blocks_, allocated_anywhere_));
+}
+
+void Comparison::RecordOrigin(const Frame& reply) {
+  pb::RangeList list;
+  const SnapshotId snapshot_id = ParseMessage(reply.payload, list) ? list.origin_snapshot_id() : 0;
+  list.mutable_runs()->Swap(list.mutable_changed_runs());
+  const auto ranges = DecodeRanges(list);
+  if (origin_snapshot_id_ == 0) origin_snapshot_id_ = snapshot_id;
+  skips_inherited_blocks_ = snapshot_id != 0 && snapshot_id == origin_snapshot_id_ && ranges.ok();
+  if (!skips_inherited_blocks_) return;
+  for (const ByteRange range : *ranges) changed_anywhere_.Add(range);
 }
 
 BlockSet Comparison::ExtractPartlyAllocatedBlocks() {

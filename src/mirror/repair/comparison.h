@@ -28,6 +28,10 @@ class Comparison {
   Comparison(MirrorContext& context, WritePath& write_path, ReplicaMask replica_mask, BlockSet blocks,
              UnallocatedCallback handle_unallocated, OutcomeCallback handle_outcome);
 
+  // Also takes as unallocated the blocks that every replica inherits unchanged from one snapshot. Call it
+  // before the loop runs again.
+  void SkipInheritedBlocks() { skips_inherited_blocks_ = true; }
+
   bool HasAllocation() const { return missing_allocation_count_ == 0; }
   // Excludes from the pass, and returns, the blocks that some replica has not allocated. Requires
   // HasAllocation().
@@ -65,6 +69,7 @@ class Comparison {
   void RequestAllocation(Replica& replica, uint64_t window_offset, BlockSet allocated_blocks);
   void HandleAllocationReply(Replica& replica, ByteRange window, const Frame& reply,
                              BlockSet allocated_blocks);
+  void RecordOrigin(const Frame& reply);
   void HandleResult(const std::shared_ptr<HashRequest>& request, PartialData result);
   void RequestData(const std::shared_ptr<HashRequest>& request);
   Outcome GetOutcome(const HashRequest& request, ByteRange block) const;
@@ -83,6 +88,9 @@ class Comparison {
   std::array<BlockSet, kMaxReplicaCount> allocations_;  // By slot.
   BlockSet allocated_anywhere_;
   BlockSet allocated_everywhere_;
+  bool skips_inherited_blocks_ = false;  // Until a reply names no origin, or another one.
+  SnapshotId origin_snapshot_id_ = 0;
+  BlockSet changed_anywhere_;  // Since the origin.
   int missing_allocation_count_;
   int outstanding_count_ = 0;
   bool is_paused_ = false;

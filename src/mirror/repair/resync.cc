@@ -96,6 +96,7 @@ bool Resync::PrepareComparison() {
           target_.difference.RecordComparison(range, is_equal);
           if (!is_equal) copier_.StartCopies();
         });
+    comparison_->SkipInheritedBlocks();
   }
   if (!comparison_->HasAllocation()) return false;
   if (!std::exchange(is_comparison_prepared_, true)) {

@@ -40,8 +40,11 @@ absl::Status CreateFixedVolume(const pb::VolumeLayout& layout, const ControllerC
 absl::Status CreateFixedClone(const pb::VolumeLayout& layout, const ControllerContext& context) {
   SW_CHECK(context.cache.SynchronizeWithEtcd());
   const auto [parent_id, snapshot_id] = CloneSource::kSnapshotKey;
-  for (const pb::ReplicaLocation& replica : layout.replicas())
-    SW_RETURN_IF_ERROR(context.nodes.CreateClone(layout, replica, parent_id, snapshot_id));
+  for (const pb::ReplicaLocation& replica : layout.replicas()) {
+    CloneParent parent{replica, snapshot_id, /*origin_snapshot_id=*/snapshot_id};
+    parent.replica.set_replica_id(parent_id);
+    SW_RETURN_IF_ERROR(context.nodes.CreateReplica(layout, replica, /*is_replacement=*/false, parent));
+  }
   return CommitVolume(context, layout, /*request_id=*/0, {.kind = "volume_created", .volume = layout.name()},
                       /*has_data=*/true)
       .status();

@@ -1,3 +1,4 @@
+#include "controller/operations/repair_execution.h"
 #include "controller/operations/volume_creation.h"
 #include "store/layout.h"
 #include "tests/simulation/world/managed_snapshot_tracker.h"
@@ -95,6 +96,7 @@ class SnapshotScenario : public Scenario {
       pb::ReplicaRequest request;
       request.set_parent_replica_id(replica.replica_id());
       request.set_parent_snapshot_id(snapshot_id);
+      request.set_origin_snapshot_id(snapshot_id);
       replica.set_replica_id(world_.scheduler().random().DrawBits());
       request.set_replica_id(replica.replica_id());
       request.set_disk_id(replica.disk_id());
@@ -316,6 +318,95 @@ TEST_F(SnapshotScenario, RebuiltReplicasOfCloneAreIndependentAndComplete) {
   ExpectCompleteCopies();
   CheckStoredReplicas(world_, {kVolumeId, kCloneId});
 }
+
+// Replaces a replica of a clone with one that inherits from a snapshot on the same disk.
+class InheritingReplacementScenario : public testing::WithParamInterface<int>, public SnapshotScenario {
+ protected:
+  static constexpr VolumeId kCloneId = 2;
+  static constexpr uint64_t kImageMebibytes = 16;
+
+  InheritingReplacementScenario()
+      : SnapshotScenario(
+            {.seed = static_cast<uint64_t>(GetParam()), .server_count = 4, .checks_timing = false}) {
+    WriteMebibytes(0, kImageMebibytes);
+    snapshot_id_ = CreateSnapshot();
+    ExpectCompleteCopies();
+    CreateClone(kCloneId, snapshot_id_, GetLayout().size_bytes());
+    for (const ByteRange range : {ByteRange{kSectorSize, kSectorSize}, {2 * kMiB - kSectorSize, 2 * kMiB}}) {
+      const auto kind =
+          range.length == kSectorSize ? GuestRequest::Kind::kWrite : GuestRequest::Kind::kWriteZeroes;
+      FinishRequest(world_.guest(kCloneId).SubmitRequest(*world_.FindOwner(kCloneId), kind, range));
+    }
+  }
+
+  // Returns the id of the old replica.
+  ReplicaId StartReplacement(SnapshotId snapshot_id) {
+    world_.RunFor(2s);
+    const auto volume = std::make_shared<pb::VolumeRecord>(world_.GetVolumeRecord(kCloneId));
+    RepairStep step{.kind = RepairStep::Kind::kReplace,
+                    .volume = volume,
+                    .replica = GetLayout().replicas(0),
+                    .old_replica_id = volume->layout().replicas(0).replica_id(),
+                    .parent = {GetLayout().replicas(0), snapshot_id, snapshot_id}};
+    step.replica.set_replica_id(world_.scheduler().random().DrawBits());
+    world_.controller().StartOperation("replace a replica", [step](const ControllerContext& context) {
+      return ExecuteRepairStep(context, step).status();
+    });
+    EXPECT_TRUE(world_.WaitUntil(
+        [&] { return FindReplica(world_.GetVolumeRecord(kCloneId), step.replica.replica_id()) != nullptr; }));
+    return step.old_replica_id;
+  }
+
+  void FinishReplacement(ReplicaId old_replica_id) {
+    ASSERT_TRUE(world_.WaitUntil([&] {
+      return FindReplica(world_.GetVolumeRecord(kCloneId), old_replica_id) == nullptr &&
+             world_.IsSettled(kCloneId);
+    }));
+  }
+
+  SnapshotId snapshot_id_ = 0;
+};
+
+TEST_P(InheritingReplacementScenario, CopiesOnlyTheChangesOfTheClone) {
+  const uint64_t previous_bytes = GetDiskReport(server1_).resync_bytes_total();
+  FinishReplacement(StartReplacement(snapshot_id_));
+  EXPECT_LT(GetDiskReport(server1_).resync_bytes_total() - previous_bytes, kImageMebibytes * kMiB / 4);
+  CheckStoredReplicas(world_, {kVolumeId, kCloneId});
+}
+
+TEST_P(InheritingReplacementScenario, ComparesEverythingIfTheOriginsDiffer) {
+  WriteMebibytes(8, 2);
+  const SnapshotId other_snapshot_id = CreateSnapshot();
+  ExpectCompleteCopies();
+  FinishReplacement(StartReplacement(other_snapshot_id));
+  CheckStoredReplicas(world_, {kVolumeId, kCloneId});
+}
+
+TEST_P(InheritingReplacementScenario, EndsEqualUnderLoadAndCrashes) {
+  std::optional<Workload> workload(std::in_place, world_.scheduler(), world_.guest(kCloneId),
+                                   WorkloadConfig{.mean_interval = 5ms,
+                                                  .zeroes_fraction = 0.3,
+                                                  .unaligned_fraction = 0.3,
+                                                  .large_fraction = 0.02,
+                                                  .cold_fraction = 0.5});
+  const ReplicaId old_replica_id = StartReplacement(snapshot_id_);
+  SeededRandom& random = world_.scheduler().random();
+  for (int count = 0; count < 2; ++count) {
+    world_.RunFor(random.DrawBits() % 200 * 1ms);
+    const auto restart = [](auto& node) {
+      node.Crash();
+      node.Start();
+    };
+    random.DrawBool(0.4) ? restart(host1_) : restart(random.DrawBool(0.5) ? server0_ : server1_);
+  }
+  world_.RunFor(1s);
+  workload.reset();
+  world_.RunFor(5s);  // The final check cuts the power, so no write may be outstanding.
+  FinishReplacement(old_replica_id);
+  CheckStoredReplicas(world_, {kVolumeId, kCloneId});
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InheritingReplacementScenario, testing::Range(1, 7));
 
 // A disk of this size has units of 16 KiB.
 class DeepSnapshotScenario : public SnapshotScenario {

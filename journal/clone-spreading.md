@@ -1,0 +1,56 @@
+# Spreading clones
+
+A clone can start only on a disk that has its snapshot. So 60 clones of one image, on three servers, were all on the same two disks, and one freeze would have hit them all.
+At the default `overcommit_ratio`, those two disks would also have refused further clones in an empty cluster. The goal: with 200 clones on 12 servers, no disk has over twice the mean,
+the image is copied at most once per disk, and a clone still takes under a second.
+
+## How a snapshot reaches another disk
+
+| Option | Verdict |
+| --- | --- |
+| More replicas of the source volume | Rejected on paper. A layout has at most four, and they would get the head and every other snapshot. |
+| A new copy operation between servers | Rejected on paper. Servers may not connect to each other, and it would need its own grants, pacing, resumption and orphan cleanup. |
+| A hidden clone with one replica, and a rebuild for the second | Rejected on paper. Until the copy ends it is degraded, so it would raise `VOLUME_DEGRADED` and block `server ok-to-stop`. |
+| **A hidden clone on two disks, one of whose replicas moves; then a snapshot of it** | Chosen. It is a healthy, ordinary volume throughout, and needs no new state: its name has the snapshot's id, and its layout shows its step. |
+
+The replica that stays shares the image, and sends the copy. With as many copies in progress as there are disks with the snapshot, the disks went 2, 4, 8, 16, 24.
+Because the name is in each replica's label, a restore of etcd recovers these volumes without further code.
+
+The threshold is 25 clones, and the density eight replicas per disk. A disk of the target fleet holds about 17 replicas anyway, so fewer clones than that are no hot spot, and
+a few test copies of a large database should not copy it at all.
+
+## Bursts
+
+Placing only *new* clones on the new disks does not meet the goal. 200 clones were created in 12 s, and with a 256 MiB image 138 of them were still on each source disk when the copies ended.
+Making a creation wait for the copies would break the one second. So existing clones move too, to a replacement that is itself a clone of the target disk's copy.
+
+That needed no change to the mirror at first: a resync compares hashes, and writes only what differs. But each move then *read* the whole image on both disks, within the 20%.
+Now each replica stores the snapshot that it started from, and its reply to `GetAllocation` lists its changes since. If both name the same snapshot, the rest is skipped like unallocated space.
+If either disk has lost that snapshot, or the ids differ, everything is compared, so a wrong choice of parent costs only time.
+
+200 attached clones on 24 disks in memory, on three shared cores. The time runs from the first clone until no disk has over 33 replicas:
+
+| Image | With full comparisons | Comparing only the changes |
+| --- | --- | --- |
+| 64 MiB | 85 s, of which moves of clones took 64 s; one run | Not yet measured |
+| 256 MiB | Not run. The moves grow with the image, so about 5 minutes. | 52 s; one run |
+
+The fullest disk ended with 25 replicas against a mean of 16.7, and every disk held the image once. A 2 GiB image on 24 disks did not fit in the machine's memory.
+The moves of clones are now bound by the leader, which plans once a second and starts at most eight per disk.
+
+Clones do not move while copies run. They would take the copies' bandwidth, and the early disks would get too many and have to pass them on.
+
+## Beyond the overcommit limit
+
+A clone may pass the limit of its disk if the cluster has room for it, counting the replicas that already wait for a move. The leader then moves it, to a disk with the snapshot if one has room.
+At a ratio of 1 it is refused instead, because that setting promises that no disk can fill.
+
+## Wrong guesses
+
+- I expected the simulator's seeds that start with clones to cover the skip. It ran in 0 of 700, since they delete the source at once. A seeded scenario covers it instead.
+
+## Open
+
+- A clone of a volume has a hidden snapshot of its own, so such clones form no family. Cinder's image cache makes that kind.
+- A rebuild or a drain still makes a replica independent, even on a disk that has the snapshot.
+- When the source volume moves, its old disks keep the image for their clones, but can no longer start one.

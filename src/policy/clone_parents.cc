@@ -1,0 +1,93 @@
+#include "policy/clone_parents.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/numbers.h"
+#include "policy/placement.h"
+#include "policy/server_record.h"
+#include "policy/snapshot_health.h"
+
+namespace sidewinder {
+
+std::string MakeCopyVolumePrefix(SnapshotId snapshot_id) {
+  return fmt::format("{}{:016x}.", kCopyVolumePrefix, snapshot_id);
+}
+
+SnapshotId ParseCopyVolumeName(std::string_view name) {
+  if (!name.starts_with(kCopyVolumePrefix)) return 0;
+  SnapshotId snapshot_id = 0;
+  const bool has_id =
+      absl::SimpleHexAtoi(std::string(name.substr(std::size(kCopyVolumePrefix) - 1, 16)), &snapshot_id);
+  return has_id && name.starts_with(MakeCopyVolumePrefix(snapshot_id)) ? snapshot_id : 0;
+}
+
+absl::Status CheckNotCopyVolume(const std::string& name) {
+  if (ParseCopyVolumeName(name) == 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("volume name {} is reserved for a further copy of a snapshot", name));
+}
+
+std::vector<CloneParent> ListCloneParents(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot,
+                                          const std::vector<SharedVolume>& copy_volumes,
+                                          const Topology& topology) {
+  std::vector<CloneParent> sources;
+  absl::flat_hash_set<DiskId> disk_ids;
+  const auto add_sources = [&](const pb::VolumeRecord& holder, const pb::SnapshotRecord& held) {
+    for (const pb::ReplicaLocation* replica : ListAvailableCopies(holder, held, topology)) {
+      if (disk_ids.insert(replica->disk_id()).second)
+        sources.push_back({*replica, held.snapshot_id(), snapshot.snapshot_id()});
+    }
+  };
+  add_sources(volume, snapshot);
+  for (const SharedVolume& copy_volume : copy_volumes) {
+    const absl::StatusOr<const pb::SnapshotRecord*> copy =
+        FindSnapshotByName(*copy_volume, kCopySnapshotName);
+    const pb::SnapshotScrubResult& scrub = copy_volume->last_scrub().snapshots();
+    if (copy.ok() && topology.IsVerified(*copy_volume) && (*copy)->size_bytes() == snapshot.size_bytes() &&
+        scrub.mismatch_bytes() + scrub.unreadable_bytes() == 0)
+      add_sources(*copy_volume, **copy);
+  }
+  return sources;
+}
+
+std::vector<CloneParent> SelectSeparateParents(const std::vector<CloneParent>& sources, int count,
+                                               const Topology& topology) {
+  const auto get_domain = [&](const CloneParent& source) -> const std::string& {
+    return GetFailureDomain(*topology.FindServer(source.replica.server()));
+  };
+  std::vector<CloneParent> selected;
+  for (const bool may_share_domain : {false, true}) {
+    for (const CloneParent& source : sources) {
+      const auto conflicts = [&](const CloneParent& other) {
+        return may_share_domain ? other.replica.server() == source.replica.server()
+                                : get_domain(other) == get_domain(source);
+      };
+      if (std::ssize(selected) < count && std::ranges::none_of(selected, conflicts))
+        selected.push_back(source);
+    }
+  }
+  return selected;
+}
+
+bool CanRelieveOvercommit(const Topology& topology, double overcommit_ratio, uint64_t size_bytes) {
+  // A ratio of 1 promises that no disk can fill, even for a moment.
+  if (overcommit_ratio <= 1 || topology.cluster.are_automatic_moves_paused()) return false;
+  std::mt19937_64 unused_random;
+  const Placer placer(topology, overcommit_ratio, unused_random);
+  int64_t free_slot_count = 0;  // Replicas that already wait for a move count as negative.
+  for (const auto& [name, server] : topology.servers) {
+    const bool is_usable = placer.FindServerConflict(*server, {}) == nullptr;
+    for (const pb::DiskReport& disk : server->report().disks()) {
+      const double free_bytes =
+          overcommit_ratio * disk.capacity_bytes() - placer.GetDiskSpace(*server, disk).provisioned_bytes;
+      if (free_bytes < 0 || (is_usable && placer.HasCapacity(*server, disk, {.size_bytes = size_bytes})))
+        free_slot_count += static_cast<int64_t>(std::floor(free_bytes / size_bytes));
+    }
+  }
+  return free_slot_count >= kMaxReplicaCount - 1;  // For each replica of the clone.
+}
+
+}  // namespace sidewinder
