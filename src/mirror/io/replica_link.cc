@@ -285,8 +285,11 @@ void ReplicaLink::RecordProgress(const FrameHeader& request, const FrameHeader& 
       GetCreditClass(request) == CreditClass::kWrite &&
       (oldest_sequence == 0 || request.sequence < oldest_sequence))
     load.RecordOldestWriteReply(GetTimeAccount(reply), current_time);
-  // A server may answer without disk I/O, so only a later mark is progress.
-  if (!reply.mark.IsLaterThan(progress_mark_)) return;
+  // A server may answer without disk I/O, so only a later mark is progress. It answers snapshot queries from
+  // memory, with a mark that other replicas may have raised long ago.
+  if (!reply.mark.IsLaterThan(progress_mark_) || request.type == FrameType::kSetSnapshot ||
+      request.type == FrameType::kGetChanges)
+    return;
   progress_mark_ = reply.mark;
   replica_.health.RecordWriteProgress(current_time, write_wait_start_);
 }

@@ -408,6 +408,24 @@ TEST_P(InheritingReplacementScenario, EndsEqualUnderLoadAndCrashes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, InheritingReplacementScenario, testing::Range(1, 7));
 
+class SmallDiskSnapshotScenario : public SnapshotScenario {
+ protected:
+  SmallDiskSnapshotScenario() : SnapshotScenario({.medium = {.size = 64 * kMiB, .garbage_offset = kMiB}}) {}
+};
+
+// The filler raises the disk's mark. The refused seal causes a list, whose reply is the first to carry it.
+TEST_F(SmallDiskSnapshotScenario, ListOfFrozenDiskDelaysNoEjection) {
+  Write();
+  server0_.FillDisk(0);
+  world_.RunFor(3s);
+  server0_.SetFault(FreezeFault{});
+  const Request write = StartWrite();
+  world_.RunFor(400ms);
+  const SnapshotTracker::Request& snapshot = tracker_.StartSnapshot();
+  EXPECT_LT(FinishRequest(write), 700ms);
+  EXPECT_TRUE(FinishSnapshot(snapshot).ok());
+}
+
 // A disk of this size has units of 16 KiB.
 class DeepSnapshotScenario : public SnapshotScenario {
  protected:
