@@ -13,6 +13,9 @@ constexpr Duration kTargetQueueDelay = 50ms;
 constexpr Duration kMinQueueDelay = kTargetQueueDelay / 4;
 constexpr Duration kMaxBaseLatency = 1300ms;  // The target then stays within the 2 s.
 constexpr Duration kMaxReorderingAllowance = 175ms;
+// A mean latency above this is a queue, unless all operations take about as long.
+constexpr Duration kMaxRandomLatency = 300ms;
+constexpr Duration kMeanLatencyPeriod = 1s;
 constexpr double kMaxOrderedReordering = 0.03;  // Of the latency.
 constexpr double kMinAveragedCount = 8;
 constexpr double kInitialWindow = 8 * kOperationCost;
@@ -39,15 +42,18 @@ CongestionWindow::CongestionWindow(const CpuWaitClock& clock, SharedQueue& share
       initial_size_(std::min(kInitialWindow, kInitialServerWindow / disk_count)) {}
 
 Duration CongestionWindow::GetUnqueuedLatency() const {
-  return base_latency_ * 5 / 4 +
-         (HasStandingQueue() ? 0s : std::min(3 * reordering_, kMaxReorderingAllowance));
+  return base_latency_ * 5 / 4 + (MayBeRandom() ? std::min(3 * reordering_, kMaxReorderingAllowance) : 0s);
+}
+
+bool CongestionWindow::MayBeRandom() const {
+  return !HasStandingQueue() && mean_latency_ <= kMaxRandomLatency * 5 / 4;
 }
 
 Duration CongestionWindow::GetTargetLatency() const { return GetUnqueuedLatency() + kTargetQueueDelay; }
 
 // A queue completes in order. An operation that later ones have passed shows only a tail of the latency.
 Duration CongestionWindow::GetQueueLatency() const {
-  return HasStandingQueue() ? latency_ : std::min(latency_, head_latency_ * 5 / 4);
+  return MayBeRandom() ? std::min(latency_, head_latency_ * 5 / 4) : latency_;
 }
 
 double CongestionWindow::GetCredit() const {
@@ -89,7 +95,7 @@ bool CongestionWindow::HasRoom(uint64_t reserved_cost) const {
   const double load = GetLoad() + reserved_cost;
   if (load < kOperationCost) return true;
   const double size = kOperationCost + GetCredit();
-  if (GetTime() < drain_end_time_) return load < size * kDrainedWindowRatio;
+  if (IsDraining()) return load < size * kDrainedWindowRatio;
   if (load < size || HasStandingQueue() || busy_time_ < saturation_time_ + kDrainInterval) return load < size;
   if (load < kOperationCost + initial_size_) return true;
   const double doubling_count =
@@ -98,7 +104,7 @@ bool CongestionWindow::HasRoom(uint64_t reserved_cost) const {
          load < size + std::min(kInitialWindow * std::exp2(doubling_count), kMaxSilentWindow);
 }
 
-CongestionWindow::Operation CongestionWindow::StartOperation(uint64_t cost) {
+CongestionWindow::Operation CongestionWindow::StartOperation(uint64_t cost, bool is_durable) {
   if (cost == 0) return {.start_time = GetTime()};
   if (GetLoad() == 0) busy_time_ = GetTime();
   loads_[0] += cost;
@@ -108,7 +114,9 @@ CongestionWindow::Operation CongestionWindow::StartOperation(uint64_t cost) {
           shared_queue_.load += cost,
           generation_,
           GetTime(),
-          clock_.GetReading().cpu_wait};
+          clock_.GetReading().cpu_wait,
+          is_durable,
+          std::exchange(started_durable_count_, started_durable_count_ + is_durable)};
 }
 
 void CongestionWindow::RemoveLoad(const Operation& operation) {
@@ -144,6 +152,13 @@ void CongestionWindow::UpdateAverages(const Operation& operation, Duration cpu_w
   mean_server_load_ += (operation.server_load - mean_server_load_) * weight;
   const Duration reordering = std::min(latency - head_latency_, 2 * kMaxReorderingAllowance);
   reordering_ += Scale(reordering - reordering_, std::min(weight, 1 / kMinAveragedCount) / 2);
+}
+
+// Weighted by time, since a device completes the most operations while it is fast.
+void CongestionWindow::UpdateMeanLatency() {
+  const Duration elapsed_time = GetTime() - std::exchange(mean_update_time_, GetTime());
+  mean_latency_ += Scale(std::min(latency_, 2 * kMeanLatencyPeriod) - mean_latency_,
+                         ToSeconds(elapsed_time) / ToSeconds(elapsed_time + kMeanLatencyPeriod));
 }
 
 void CongestionWindow::UpdateBaseLatency(Duration silence, Duration cpu_wait) {
@@ -267,11 +282,21 @@ bool CongestionWindow::FinishOperation(const Operation& operation) {
   const MonotonicTime current_time = GetTime();
   credit_ = GetCredit();
   RemoveLoad(operation);
+  finished_durable_count_ += operation.is_durable;
+  base_latency_ =
+      std::min(base_latency_, std::max(kMaxRandomLatency, 2 * (current_time - operation.start_time)));
+  // A cache can complete volatile writes while durable ones wait in a queue.
+  if (!operation.is_durable && finished_durable_count_ < operation.earlier_durable_count) {
+    completion_time_ = current_time;
+    credit_ += GetGain(operation) * operation.cost;
+    return false;
+  }
   // Too low a base latency closes the window on a slow device, and too high a one lengthens a queue.
   const Duration cpu_wait = IsSaturated() ? 0s : clock_.GetReading().cpu_wait - operation.start_cpu_wait;
   // At a constant latency, operations that have started together also complete together.
   const bool ends_silence = operation.start_time != latest_start_time_;
   UpdateAverages(operation, cpu_wait);
+  UpdateMeanLatency();
   if (GetQueueLatency() > GetTargetLatency()) TestQueue(operation);
   UpdateBaseLatency(ends_silence ? GetSilence() : 0s, cpu_wait);
   busy_time_ = completion_time_ = current_time;

@@ -47,13 +47,15 @@ class CongestionWindow {
     uint64_t generation = 0;
     MonotonicTime start_time;  // In running time.
     Duration start_cpu_wait{};
+    bool is_durable = false;
+    uint64_t earlier_durable_count = 0;  // The durable writes that had started.
   };
 
   CongestionWindow(const CpuWaitClock& clock, SharedQueue& shared_queue, size_t disk_count);
   ~CongestionWindow() { shared_queue_.load -= GetLoad(); }
 
   // `cost` is 0 for a progress probe. No window limits those, and they would hide a silence.
-  Operation StartOperation(uint64_t cost);
+  Operation StartOperation(uint64_t cost, bool is_durable = false);
   // Returns true if the operation has waited in a queue.
   bool FinishOperation(const Operation& operation);
 
@@ -62,8 +64,11 @@ class CongestionWindow {
   double GetParallelCost() const;
   // True if the latency has recently exceeded its target.
   bool IsSaturated() const;
+  bool IsDraining() const { return GetTime() < drain_end_time_; }
   // A moving average.
   Duration latency() const { return latency_; }
+  // The same over about 1 s.
+  Duration mean_latency() const { return mean_latency_; }
   Duration base_latency() const { return base_latency_; }
 
  private:
@@ -85,6 +90,8 @@ class CongestionWindow {
   double GetGain(const Operation& operation) const;
   Duration GetSilence() const;
   bool IsOrdered() const;
+  // False if reordering and single fast operations do not show that there is no queue.
+  bool MayBeRandom() const;
   bool HasProvenQueue() const;
   bool HasStandingQueue() const;
   void ShareProgress(MonotonicTime start_time) const;
@@ -92,6 +99,7 @@ class CongestionWindow {
   void RemoveLoad(const Operation& operation);
   void UpdateAverages(const Operation& operation, Duration cpu_wait);
   void UpdateBaseLatency(Duration silence, Duration cpu_wait);
+  void UpdateMeanLatency();
   void TestQueue(const Operation& operation);
   void RecordProof(const Operation& operation);
   // True if it started towards the end of a drain.
@@ -104,6 +112,8 @@ class CongestionWindow {
   // Of the current generation and the previous one. Older operations are hung, and take no room.
   std::array<uint64_t, 2> loads_{};
   uint64_t last_number_ = 0;
+  uint64_t started_durable_count_ = 0;
+  uint64_t finished_durable_count_ = 0;
   uint64_t generation_ = 0;
   MonotonicTime generation_start_time_;
   MonotonicTime busy_time_;  // The last completion, or when the idle device got work.
@@ -120,6 +130,8 @@ class CongestionWindow {
   // With the waits for a CPU, during which the device may have worked. Only this lowers the base.
   Duration wall_latency_{};
   Duration reordering_{};  // By how much an operation took longer than one that has passed it.
+  Duration mean_latency_{};
+  MonotonicTime mean_update_time_;
   double mean_load_ = 0;
   double mean_server_load_ = 0;
 

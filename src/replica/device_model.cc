@@ -36,7 +36,7 @@ bool DeviceModel::HasRoom(OperationKind kind) const {
 }
 
 bool DeviceModel::CanJoinBatch(uint64_t byte_count) const {
-  return reserved_bytes_ > 0 && reserved_bytes_ + byte_count <= kMaxJoinedBytes;
+  return reserved_bytes_ > 0 && reserved_bytes_ + byte_count <= kMaxJoinedBytes && !windows_[1].IsDraining();
 }
 
 bool DeviceModel::HasRoomForIdleWrite(uint64_t guest_write_count) const {
@@ -55,7 +55,8 @@ DeviceModel::Operation DeviceModel::StartOperation(OperationKind kind, uint64_t 
     reserved_bytes_ -= std::min(reserved_bytes_, byte_count);
   volatile_write_count_ += kind == OperationKind::kVolatileWrite;
   return {kind, byte_count, loop_.GetTime(),
-          windows_[kind != OperationKind::kRead].StartOperation(is_progress_probe ? 0 : GetCost(byte_count))};
+          windows_[kind != OperationKind::kRead].StartOperation(is_progress_probe ? 0 : GetCost(byte_count),
+                                                                kind == OperationKind::kDurableWrite)};
 }
 
 void DeviceModel::FinishOperation(Operation& operation, bool is_successful) {
@@ -66,6 +67,8 @@ void DeviceModel::FinishOperation(Operation& operation, bool is_successful) {
   operation.was_queued = window.FinishOperation(operation.window_state);
   if (!is_successful) return;
   member_.device_operations.AddOperation(operation.byte_count, current_time);
+  if (operation.kind == OperationKind::kDurableWrite)
+    member_.mean_write_latency.store(window.mean_latency(), std::memory_order_relaxed);
   if (operation.kind == OperationKind::kVolatileWrite)
     member_.write_back_operations.AddAmount(1, current_time);
   if (operation.was_queued && window.IsSaturated()) RecordBacklog();

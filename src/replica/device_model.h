@@ -28,7 +28,8 @@ class DeviceModel {
   void FinishOperation(Operation& operation, bool is_successful);
 
   bool HasRoom(OperationKind kind) const;
-  // True if a write would only lengthen a journal batch, which costs no operation.
+  // True if a write would only lengthen a journal batch, which costs no operation. Such writes can be most
+  // of the load, so a drain excludes them.
   bool CanJoinBatch(uint64_t byte_count) const;
   // True if one more volatile write would hardly delay later requests.
   bool HasRoomForIdleWrite(uint64_t guest_write_count) const;
@@ -39,6 +40,7 @@ class DeviceModel {
   void RecordBacklog();
 
   bool AreBothWindowsSaturated() const { return windows_[0].IsSaturated() && windows_[1].IsSaturated(); }
+  bool IsDraining(OperationKind kind) const { return windows_[kind != OperationKind::kRead].IsDraining(); }
   bool HasBacklog() const { return member_.HasBacklog(loop_.GetTime()); }
   Duration GetLatency(OperationKind kind) const { return windows_[kind != OperationKind::kRead].latency(); }
   // Returns when a queue of the server last completed an operation that had started by `start_time`. Disks

@@ -59,6 +59,17 @@ Duration DiskGroup::GetUnqueuedDiskLatency(const Member& excluded_member) const 
   return latencies.empty() ? 0s : latencies[(latencies.size() - 1) / 2];
 }
 
+Duration DiskGroup::GetMeanWriteLatency(MonotonicTime current_time) const {
+  double rate_sum = 0;
+  std::chrono::duration<double> weighted_sum{};
+  for (const Member& member : members_) {
+    const double rate = member.device_operations.GetHistory(current_time).operations.GetCurrentRate(2s);
+    rate_sum += rate;
+    weighted_sum += rate * member.mean_write_latency.load();
+  }
+  return rate_sum > 0 ? std::chrono::round<Duration>(weighted_sum / rate_sum) : 0s;
+}
+
 void DiskGroup::ProbeServerCapacity(const Throughput& server_rate, MonotonicTime current_time) {
   if (!capacity_probe_handler_ || current_time < next_probe_time_.load()) return;
   next_probe_time_ = current_time + RateHistory::kInterval;
@@ -87,6 +98,17 @@ RecentThroughput DiskGroup::GetRequestThroughput(MonotonicTime current_time, Dur
   }
   // A lagging thread delivers in bursts, of which the period must cover several.
   return requests.GetRecent(RateHistory::kCurrentPeriod + 2 * std::max(lag, GetLag(current_time)));
+}
+
+void DiskGroup::DonateBackgroundShare(uint64_t cost) {
+  constexpr int64_t kMaxDonatedCost = 16 * kMiB;
+  if (donated_cost_.load() < kMaxDonatedCost) donated_cost_ += cost;
+}
+
+bool DiskGroup::TakeBackgroundShare(uint64_t cost) {
+  if (donated_cost_.load() <= 0) return false;
+  donated_cost_ -= cost;
+  return true;
 }
 
 uint64_t DiskGroup::GetServerBandwidth() const {

@@ -28,6 +28,7 @@ class DiskGroup {
     ThroughputMeter device_operations;
     RateMeter write_back_operations;
     std::atomic<MonotonicTime> backlog_end_time;
+    std::atomic<Duration> mean_write_latency;  // Of durable writes, over about 1 s.
     std::atomic<Duration>
         unqueued_latency;  // The mean over seconds. 0 while guests keep a queue at this disk.
     // The result of the last CapacityProbe.
@@ -60,6 +61,8 @@ class DiskGroup {
   int CountSlowDisks() const;
   // Returns the median `unqueued_latency` of the other disks that have one, or 0.
   Duration GetUnqueuedDiskLatency(const Member& excluded_member) const;
+  // Returns the mean of the disks' `mean_write_latency`, weighted by their device operations.
+  Duration GetMeanWriteLatency(MonotonicTime current_time) const;
   // Asks each disk to show its part of `server_rate`, unless one has just asked.
   void ProbeServerCapacity(const Throughput& server_rate, MonotonicTime current_time);
 
@@ -84,6 +87,10 @@ class DiskGroup {
   void SetBackgroundFraction(double fraction) { background_fraction_ = fraction; }
   // Returns the bytes per second that background traffic may take of `bandwidth`. Never 0.
   uint64_t GetBackgroundLimit(uint64_t bandwidth) const;
+  // Contended disks without background traffic leave their share of it to the others, since they may share a
+  // device or the CPU. Both count the cost of other traffic that pays for it.
+  void DonateBackgroundShare(uint64_t cost);
+  bool TakeBackgroundShare(uint64_t cost);
   WindowBudget& background_budget() { return background_budget_; }
 
  private:
@@ -99,6 +106,7 @@ class DiskGroup {
   std::atomic<Duration> lag_;
   std::atomic<MonotonicTime> lag_expiry_time_;
   std::atomic<uint64_t> stream_count_;
+  std::atomic<int64_t> donated_cost_;
   std::mutex registration_mutex_;
   WindowBudget background_budget_;
 };

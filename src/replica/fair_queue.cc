@@ -9,12 +9,16 @@ namespace {
 
 // Background requests get one part of a contended disk for this many parts of the other flows: over 5%.
 constexpr uint64_t kGuestPartsPerBackgroundPart = 15;
+// With the shares of the server's other disks, they get up to a fifth.
+constexpr uint64_t kMinGuestPartsPerBackgroundPart = 4;
 // However little the other flows start, so that every resync ends.
 constexpr Duration kMaxBackgroundInterval = 500ms;
 // A disk whose requests mostly take longer has no time to spare for batching: two rounds must fit into 2 s.
 constexpr Duration kMaxBatchedLatency = 600ms;
 // A flow with more started requests is not quiet, even if they arrive one at a time.
 constexpr uint32_t kMaxQuietCount = 4;
+// Nor is one that is further ahead of the others, which may start only once per round trip.
+constexpr uint64_t kMaxQuietLead = (kMaxQuietCount - 1) * kOperationCost;
 // Up to this latency, a disk may have that many small reads beyond its window.
 constexpr Duration kMaxShortQueueLatency = 150ms;
 // Write-back makes up for some of the turns that it loses to writes which join a batch.
@@ -187,8 +191,11 @@ bool FairQueue::CanSkipWindow(const StreamState& stream, CreditClass credit_clas
   if (credit_class == CreditClass::kRead && started_counts_[index] < kMaxQuietCount &&
       model_.GetLatency(OperationKind::kRead) < kMaxShortQueueLatency)
     return true;
+  // A drain shows nothing unless it lowers the load, most of which may have skipped the window.
+  const bool is_draining = model_.IsDraining(
+      credit_class == CreditClass::kRead ? OperationKind::kRead : OperationKind::kDurableWrite);
   return stream.queue.GetLength(credit_class) == 1 && flow.started_count < kMaxQuietCount &&
-         flow.virtual_time <= virtual_time_;
+         flow.virtual_time <= virtual_time_ + (is_draining ? 0 : kMaxQuietLead);
 }
 
 void FairQueue::ScheduleDispatch() {
@@ -268,10 +275,13 @@ bool FairQueue::StartNextFlow(CreditClass credit_class) {
 bool FairQueue::StartBackgroundRequest() {
   if (background_streams_.empty()) return false;
   const bool is_contended = IsContended();
-  if (is_contended && background_debt_ > 0 &&
-      loop_.GetTime() < background_start_time_ + kMaxBackgroundInterval)
-    return false;
-  const auto position = std::ranges::find_if(background_streams_, [this](const StreamState* stream) {
+  if (is_contended && background_debt_ > 0 && background_debt_ <= transferable_debt_ &&
+      group_.TakeBackgroundShare(background_debt_))
+    background_debt_ = 0;
+  const bool has_turn = !is_contended || background_debt_ == 0 ||
+                        loop_.GetTime() >= background_start_time_ + kMaxBackgroundInterval;
+  const auto position = std::ranges::find_if(background_streams_, [&](const StreamState* stream) {
+    if (!has_turn && !stream->queue.HasUrgentBackgroundRequest()) return false;
     const FrameHeader* request = stream->queue.Peek(CreditClass::kBackground);
     if (request == nullptr || (request->IsWrite() && IsStoreFull())) return false;
     return started_counts_[GetClassIndex(CreditClass::kBackground)] == 0 ||
@@ -282,6 +292,7 @@ bool FairQueue::StartBackgroundRequest() {
   const FrameHeader& request = *stream.queue.Peek(CreditClass::kBackground);
   if (!limiter_.TryAcquire(GetBackgroundCost(request))) return false;
   background_debt_ = GetRequestCost(request) * kGuestPartsPerBackgroundPart;
+  transferable_debt_ = background_debt_ - GetRequestCost(request) * kMinGuestPartsPerBackgroundPart;
   background_start_time_ = loop_.GetTime();
   background_streams_.erase(position);
   StartRequest(stream, CreditClass::kBackground);
@@ -322,6 +333,8 @@ void FairQueue::StartRequest(StreamState& stream, CreditClass credit_class) {
 void FairQueue::ChargeFlow(VirtualTime& flow_time, uint64_t cost, uint64_t weight, uint64_t max_credit) {
   virtual_time_ = std::max(virtual_time_, flow_time);
   flow_time = std::max(flow_time, virtual_time_ - std::min(virtual_time_, max_credit)) + cost / weight;
+  if (background_debt_ == 0 && background_streams_.empty() && IsContended())
+    group_.DonateBackgroundShare(cost);
   background_debt_ -= std::min(background_debt_, cost);
 }
 

@@ -106,6 +106,7 @@ class FairQueue {
   VirtualTime write_back_time_ = 0;
   std::deque<StreamState*> background_streams_;  // Those with a background request, in round-robin order.
   uint64_t background_debt_ = 0;                 // The cost that other flows start before the next one.
+  uint64_t transferable_debt_ = 0;               // The part of it that other disks may pay.
   MonotonicTime background_start_time_;
   MonotonicTime guest_wait_time_;
 

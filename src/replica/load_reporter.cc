@@ -8,6 +8,10 @@
 namespace sidewinder {
 namespace {
 
+constexpr Duration kMinSharedLatency = 50ms;
+// A greater proof would overload this server too, and cheap probe writes overstate a capacity of that size.
+constexpr double kMaxProbedOperationsPerSecond = 10'000;
+
 Throughput GetMaxRates(const Throughput& first, const Throughput& second) {
   return {std::max(first.operations_per_second, second.operations_per_second),
           std::max(first.bytes_per_second, second.bytes_per_second)};
@@ -42,6 +46,7 @@ Throughput LoadReporter::GetSustainedRate(const DiskGroup::Member& member) const
 }
 
 void LoadReporter::ProbeCapacity(const Throughput& required_capacity, const Throughput& required_share) {
+  if (required_capacity.operations_per_second > kMaxProbedOperationsPerSecond) return;
   if (!required_share.Exceeds({}) || !required_capacity.Exceeds(required_share))
     return StartProbeIfDue(required_capacity);
   StartProbeIfDue(GetMaxRates(required_share, required_capacity.Scale(1.0 / group_.members().size())));
@@ -54,7 +59,8 @@ void LoadReporter::ProbeCapacity(const Throughput& required_capacity, const Thro
 void LoadReporter::StartProbeIfDue(const Throughput& required_rate) {
   if (!required_rate.Exceeds({}) || disk_.model().HasBacklog() ||
       disk_.model().GetLatency(OperationKind::kDurableWrite) > CapacityProbe::kMaxLatency ||
-      GetSustainedRate(member_).Exceeds(required_rate.Scale(CapacityProbe::kMargin)))
+      GetSustainedRate(member_).Exceeds(required_rate.Scale(CapacityProbe::kMargin)) ||
+      group_.GetMeanWriteLatency(loop_.GetTime()) > 2 * CapacityProbe::kMaxLatency)
     return;
   if (probe_ && loop_.GetTime() < member_.probe_expiry_time.load()) {
     const Throughput& probed_rate = probe_->required_rate();
@@ -90,16 +96,25 @@ void LoadReporter::FillReport(pb::OverloadReport& report) const {
   Throughput backlogged_sum;
   Throughput sustained_sum;
   ThroughputHistory writes;
+  // A window can take a shared queue for its device's latency, and its disk then has no backlog.
+  const Duration min_shared_latency = std::max(member_.mean_write_latency.load() / 2, kMinSharedLatency);
   for (const DiskGroup::Member& member : group_.members()) {
-    if (&member == &member_ || member.HasBacklog(current_time))
+    if (&member == &member_ || member.HasBacklog(current_time) ||
+        member.mean_write_latency.load() >= min_shared_latency)
       AddRates(backlogged_sum, get_delivered(member));
     AddRates(sustained_sum, GetSustainedRate(member));
     writes.AddHistory(member.write_requests.GetHistory(current_time));
     writes.operations.AddHistory(member.write_back_operations.GetHistory(current_time));
   }
   const bool has_backlog = member_.HasBacklog(current_time);
+  const bool has_any_backlog = std::ranges::any_of(
+      group_.members(), [&](const DiskGroup::Member& member) { return member.HasBacklog(current_time); });
   SetLoad(*report.mutable_disk(), get_delivered(member_), GetSustainedRate(member_), has_backlog);
-  SetLoad(*report.mutable_all_disks(), backlogged_sum, sustained_sum, has_backlog);
+  SetLoad(*report.mutable_all_disks(), backlogged_sum, sustained_sum, has_any_backlog);
+  const DeviceActivity& activity = disk_.GetActivity(ProbeKind::kDurableWrite);
+  const Duration silence = activity.outstanding_count > 0 ? current_time - activity.wait_start_time : 0s;
+  report.mutable_disk()->set_latency_microseconds(std::max(member_.mean_write_latency.load(), silence) / 1us);
+  report.mutable_all_disks()->set_latency_microseconds(group_.GetMeanWriteLatency(current_time) / 1us);
   SetLoad(*report.mutable_server(), group_.GetRequestThroughput(current_time, lag).current,
           writes.GetCurrent(RateHistory::kCurrentPeriod + 2 * lag), group_.GetLag(current_time) > 0s);
 }

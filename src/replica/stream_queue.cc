@@ -7,40 +7,44 @@
 namespace sidewinder {
 namespace {
 
-// Returns the position after the last write that `request` must follow, or the beginning if there is none.
-std::deque<QueuedRequest>::const_iterator FindEarliestPosition(const std::deque<QueuedRequest>& queue,
-                                                               const FrameHeader& request) {
-  if (!request.ChangesHead()) return queue.begin();
-  const auto is_overlapping_write = [&request](const Frame& queued) {
-    return queued.header.IsOrderedWith(request);
-  };
-  return std::find_if(queue.rbegin(), queue.rend(), is_overlapping_write).base();
+bool MustFollow(const FrameHeader& request, const FrameHeader& earlier) {
+  return request.ChangesHead() && earlier.IsOrderedWith(request);
+}
+
+bool HasPredecessor(const std::deque<QueuedRequest>& queue, const FrameHeader& request) {
+  return request.ChangesHead() &&
+         std::ranges::any_of(queue, [&](const Frame& queued) { return MustFollow(request, queued.header); });
 }
 
 }  // namespace
 
 void StreamQueue::Push(QueuedRequest request) {
   const CreditClass credit_class = GetCreditClass(request.header);
-  if (credit_class == CreditClass::kWrite) {
-    std::deque<QueuedRequest>& background = GetQueue(CreditClass::kBackground);
-    const auto position = FindEarliestPosition(background, request.header);
-    if (position != background.begin()) {
-      CountRareBranch("replica.guest_write_behind_background_write");
-      background.insert(position, std::move(request));
-      return;
-    }
+  std::deque<QueuedRequest>& background = GetQueue(CreditClass::kBackground);
+  if (credit_class != CreditClass::kWrite || !HasPredecessor(background, request.header))
+    return GetQueue(credit_class).push_back(std::move(request));
+  CountRareBranch("replica.guest_write_behind_background_write");
+  // It moves towards the front, together with the requests that it must follow.
+  std::deque<QueuedRequest> urgent_requests;
+  urgent_requests.push_back(std::move(request));
+  for (size_t index = background.size(); index-- > urgent_count_;) {
+    const auto must_follow = [&](const Frame& later) {
+      return MustFollow(later.header, background[index].header);
+    };
+    if (std::ranges::none_of(urgent_requests, must_follow)) continue;
+    urgent_requests.push_front(std::move(background[index]));
+    background.erase(background.begin() + index);
   }
-  GetQueue(credit_class).push_back(std::move(request));
+  background.insert(background.begin() + urgent_count_, std::move_iterator(urgent_requests.begin()),
+                    std::move_iterator(urgent_requests.end()));
+  urgent_count_ += urgent_requests.size();
 }
 
 const FrameHeader* StreamQueue::Peek(CreditClass credit_class) const {
   if (GetQueue(credit_class).empty()) return nullptr;
   const FrameHeader& request = GetQueue(credit_class).front().header;
-  const std::deque<QueuedRequest>& guest_writes = GetQueue(CreditClass::kWrite);
-  if (request.IsBackground() && FindEarliestPosition(guest_writes, request) != guest_writes.begin()) {
-    return nullptr;
-  }
-  return &request;
+  return request.IsBackground() && HasPredecessor(GetQueue(CreditClass::kWrite), request) ? nullptr
+                                                                                          : &request;
 }
 
 const QueuedRequest* StreamQueue::FindOldestGuestWrite() const {
@@ -59,7 +63,8 @@ QueuedRequest StreamQueue::Pop(CreditClass credit_class) {
   std::deque<QueuedRequest>& queue = GetQueue(credit_class);
   QueuedRequest request = std::move(queue.front());
   queue.pop_front();
-  while (credit_class == CreditClass::kBackground && !queue.empty() && !queue.front().header.IsBackground()) {
+  if (credit_class != CreditClass::kBackground || urgent_count_ == 0) return request;
+  for (--urgent_count_; urgent_count_ > 0 && !queue.front().header.IsBackground(); --urgent_count_) {
     GetQueue(CreditClass::kWrite).push_back(std::move(queue.front()));
     queue.pop_front();
   }

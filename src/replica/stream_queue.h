@@ -14,7 +14,8 @@ struct QueuedRequest : Frame {
 };
 
 // The disk requests of one stream that have not started, in one FIFO per credit class other than kControl.
-// Overlapping writes leave in arrival order, whatever their class. The stream's credits bound the size.
+// Overlapping writes leave in arrival order, whatever their class, and a background write that a guest write
+// waits for passes the others. The stream's credits bound the size.
 class StreamQueue {
  public:
   void Push(QueuedRequest request);
@@ -28,6 +29,8 @@ class StreamQueue {
   QueuedRequest Pop(CreditClass credit_class);
 
   bool HasBackgroundRequest() const { return !GetQueue(CreditClass::kBackground).empty(); }
+  // True if a guest write waits for the next background request.
+  bool HasUrgentBackgroundRequest() const { return urgent_count_ > 0; }
 
  private:
   std::deque<QueuedRequest>& GetQueue(CreditClass credit_class) {
@@ -39,6 +42,7 @@ class StreamQueue {
 
   // The background queue also holds, never at its front, the guest writes that wait for a write in it.
   std::array<std::deque<QueuedRequest>, 3> queues_;
+  size_t urgent_count_ = 0;  // Those writes and all that they wait for are its first entries.
 };
 
 }  // namespace sidewinder

@@ -12,6 +12,9 @@ constexpr uint64_t kMaxBatchSize = 2 * kBlockSize + kMinExtentSize;
 constexpr uint64_t kReservedSegmentCount = 2;
 constexpr size_t kInitialEntryCapacity = 16;
 constexpr Duration kIdleConfirmationDelay = 50ms;
+// A batch with this much payload gains too little from more entries to wait for them.
+constexpr uint64_t kMaxDelayedPayloadSize = 64 * kKiB;
+constexpr Duration kMinMarkerHedgeDelay = 2ms;
 constexpr uint64_t kPreallocationStepSize = 256 * kKiB;
 
 }  // namespace
@@ -82,11 +85,12 @@ void Journal::AddToBatch(JournalEntry entry, TrafficClass traffic_class, Attempt
   unwritten_size_ += batch->size.GetTotalSize();
   batch->entries.push_back(std::move(entry));
   batch->callbacks.push_back(std::move(callback));
-  if (!std::exchange(is_seal_posted_, true)) loop_.Post(scope_.Bind([this] { SealBatches(); }));
+  const bool is_large = batch->size.GetTotalSize() - batch->size.GetPayloadOffset() >= kMaxDelayedPayloadSize;
+  is_large || traffic_class == TrafficClass::kMetadata ? group_commit_.ScheduleImmediateCommit()
+                                                       : group_commit_.ScheduleCommit();
 }
 
 void Journal::SealBatches() {
-  is_seal_posted_ = false;
   for (std::shared_ptr<Batch>& batch : open_batches_) {
     if (!batch) continue;
     const bool goes_first = batch->traffic_class == TrafficClass::kMetadata;
@@ -102,7 +106,6 @@ void Journal::WriteSealedBatches() {
       OpenSegment();
     }
     WriteBatch(sealed_batches_.front());
-    if (disk_.IsInFileSystem()) PreallocateNextSegment();
   }
   on_space_available_();
 }
@@ -130,16 +133,51 @@ void Journal::WriteBatch(const std::shared_ptr<Batch>& batch) {
   Segment& segment = segments_[current_segment_];
   ++segment.pending_write_count;
   batch->pending_write_count = segment.has_marker ? 1 : 2;
+  if (!segment.has_marker) segment.unmarked_batches.push_back(batch);
+  group_commit_.RecordWriteStart();
   disk_.Write(offset, EncodeBatch(batch->entries, epoch_, sequences_.GetCompletedSequence(), seed_ + offset),
               Durability::kDurable, batch->traffic_class,
-              [this, batch](const absl::Status& status) { HandleAttempt(*batch, status); });
-  if (segment.has_marker) return;
-  const uint64_t marker_offset = layout_.GetMarkerOffset(current_segment_);
-  disk_.Write(marker_offset, {EncodeMarker(epoch_, seed_ + marker_offset)}, Durability::kDurable,
-              TrafficClass::kMetadata, [this, batch](const absl::Status& status) {
-                if (status.ok()) segments_[batch->segment].has_marker = true;
+              [this, batch, start_time = loop_.GetTime()](const absl::Status& status) {
+                if (!status.ok()) return HandleAttempt(*batch, status);
+                group_commit_.RecordWriteEnd();
+                const Duration latency = loop_.GetTime() - start_time;
+                if (batch->traffic_class != TrafficClass::kMetadata) group_commit_.RecordLatency(latency);
+                if (!segments_[batch->segment].has_marker) ScheduleMarkerHedge(latency);
                 HandleAttempt(*batch, status);
+                FinishSegmentWrite(batch->segment);
               });
+  if (offset == layout_.GetSegmentOffset(current_segment_)) WriteMarker(current_segment_);
+  if (disk_.IsInFileSystem()) PreallocateNextSegment();
+}
+
+void Journal::WriteMarker(uint32_t segment_index) {
+  ++segments_[segment_index].pending_write_count;
+  const uint64_t offset = layout_.GetMarkerOffset(segment_index);
+  disk_.Write(offset, {EncodeMarker(*segments_[segment_index].epoch, seed_ + offset)}, Durability::kDurable,
+              TrafficClass::kMetadata, [this, segment_index](const absl::Status& status) {
+                Segment& segment = segments_[segment_index];
+                segment.has_marker |= status.ok();
+                const std::vector<std::shared_ptr<Batch>> batches = segment.unmarked_batches;
+                if (status.ok()) segment.unmarked_batches.clear();
+                for (const std::shared_ptr<Batch>& batch : batches) HandleAttempt(*batch, status);
+                if (status.ok()) FinishSegmentWrite(segment_index);
+              });
+}
+
+// One marker write that hangs must not hold up a whole segment of requests. So the marker is written again
+// once a written batch has waited for it as long as its own write took.
+void Journal::ScheduleMarkerHedge(Duration batch_latency) {
+  if (marker_hedge_timer_.IsPending()) return;
+  marker_hedge_timer_.Start(std::max(batch_latency, kMinMarkerHedgeDelay), [this] {
+    const auto is_written = [](const std::shared_ptr<Batch>& batch) {
+      return batch->pending_write_count == 1;
+    };
+    for (uint32_t index = 0; index < segments_.size(); ++index) {
+      if (std::ranges::none_of(segments_[index].unmarked_batches, is_written)) continue;
+      CountRareBranch("store.marker_hedged");
+      WriteMarker(index);
+    }
+  });
 }
 
 // A durable write into a hole of a file also writes the file system's metadata, which halves its rate. So
@@ -155,6 +193,9 @@ void Journal::PreallocateNextSegment() {
   }
   const uint32_t segment_index = segments_.size() - 1;
   const uint64_t target_size = std::min(layout_.segment_size, 2 * used_size - layout_.segment_size / 2);
+  // A queue makes batches large and few, so that holes cost less than writing each byte twice.
+  if (group_commit_.HasLongQueue())
+    preallocated_size_ = std::max(preallocated_size_, AlignUp(target_size, kPreallocationStepSize));
   for (; preallocated_size_ < target_size; preallocated_size_ += kPreallocationStepSize) {
     if (segments_[segment_index].pending_write_count++ == 0) --free_segment_count_;
     // An error only leaves the hole, so it is not retried.
@@ -171,7 +212,6 @@ void Journal::PreallocateNextSegment() {
 void Journal::HandleAttempt(Batch& batch, const absl::Status& status) {
   if (status.ok() && --batch.pending_write_count > 0) return;
   for (AttemptCallback& callback : batch.callbacks) callback(status);
-  if (status.ok()) FinishSegmentWrite(batch.segment);
 }
 
 void Journal::FinishSegmentWrite(uint32_t segment_index) {

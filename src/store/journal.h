@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "store/group_commit.h"
 #include "store/journal_format.h"
 #include "store/retrying_disk.h"
 #include "store/sequence_tracker.h"
@@ -14,8 +15,8 @@ namespace sidewinder {
 // Writes journal entries in batches, each one durable write that waits for no other batch.
 //
 // The journal consists of segments, and always opens the lowest free one, so it cycles through a small area
-// unless a checkpoint is late. A batch in a segment whose marker is not yet durable writes that marker too,
-// in parallel. A mount therefore reads only the segments in use.
+// unless a checkpoint is late. A segment's marker is written in parallel with its first batch, and no batch
+// completes before it. A mount therefore reads only the segments in use.
 class Journal {
  public:
   // `on_space_available` runs when segments have become free.
@@ -31,7 +32,7 @@ class Journal {
   double GetFillRatio() const { return 1 - static_cast<double>(free_segment_count_) / layout_.segment_count; }
   size_t GetMaxUnconfirmedCount() const { return layout_.segment_size / kBlockSize; }
 
-  // Entries of one class and one loop iteration share a batch.
+  // Entries of one class and one commit share a batch; see GroupCommit.
   void AppendEntry(JournalEntry entry, TrafficClass traffic_class, AttemptCallback callback);
   // The confirmation is sent with the next batch of any class, or by SendConfirmations.
   void AppendConfirmation(uint64_t sequence, AttemptCallback callback);
@@ -51,12 +52,13 @@ class Journal {
     BatchSize size;
     TrafficClass traffic_class{};
     uint32_t segment = 0;
-    int pending_write_count = 0;
+    int pending_write_count = 0;  // Its own, and the marker's.
   };
   struct Segment {
     std::optional<uint64_t> epoch;  // Empty until it is opened.
     uint32_t pending_write_count = 0;
     bool has_marker = false;
+    std::vector<std::shared_ptr<Batch>> unmarked_batches;  // They wait for the marker.
   };
   struct Confirmation {
     uint64_t sequence;
@@ -72,6 +74,8 @@ class Journal {
   void WriteSealedBatches();
   void OpenSegment();
   void WriteBatch(const std::shared_ptr<Batch>& batch);
+  void WriteMarker(uint32_t segment_index);
+  void ScheduleMarkerHedge(Duration batch_latency);
   void PreallocateNextSegment();
   void HandleAttempt(Batch& batch, const absl::Status& status);
   void FinishSegmentWrite(uint32_t segment_index);
@@ -89,7 +93,7 @@ class Journal {
   std::list<std::shared_ptr<Batch>> sealed_batches_;    // Waiting for a free segment.
   uint64_t unwritten_size_ = 0;                         // Of the open and the sealed batches.
   std::vector<Confirmation> confirmations_;
-  bool is_seal_posted_ = false;
+  GroupCommit group_commit_{loop_, [this] { SealBatches(); }};
 
   std::vector<Segment> segments_;  // Later segments have not been used in this mount.
   uint32_t free_segment_count_;
@@ -100,7 +104,7 @@ class Journal {
   uint32_t epoch_segment_count_ = 0;
   uint64_t preallocated_size_ = 0;  // Of the last of `segments_`, if that has not been opened.
   Timer idle_timer_{loop_};
-  CallbackScope scope_;
+  Timer marker_hedge_timer_{loop_};
 };
 
 }  // namespace sidewinder

@@ -52,7 +52,8 @@ DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
     // No server sees the queues of other processes, so a device is slow only in comparison with the survivor.
     const Duration min_service_time =
         survivor.write_latency > kHealthyLatency ? kSlowLatencyFactor * survivor.write_latency : 0s;
-    add_decision(kSlowDevice, std::max(deadline, evidence.service_start_time + min_service_time));
+    if (!survivor.is_equally_saturated)
+      add_decision(kSlowDevice, std::max(deadline, evidence.service_start_time + min_service_time));
     if (survivor.low_capacity_time == MonotonicTime::max()) continue;
     const Duration lead = kCapacityDeadlineLead - (evidence.has_ejection_token ? 0s : kMissingTokenDelay);
     add_decision(kLowCapacity,

@@ -46,7 +46,10 @@ struct BlockedWriteEvidence {
     Duration server_lag{};
     // Since when it has shown far more capacity than the suspect.
     MonotonicTime low_capacity_time = MonotonicTime::max();
-    bool has_hung_write = false;
+    bool has_hung_write = false;  // Also if it is stalled.
+    // Both disks have a backlog. Their latencies then show their queues, and only their rates can be
+    // compared.
+    bool is_equally_saturated = false;
   };
 
   MonotonicTime send_time;

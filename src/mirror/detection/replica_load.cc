@@ -8,8 +8,19 @@
 namespace sidewinder {
 namespace {
 
+constexpr double kSimilarityFactor = 1.5;
+constexpr Duration kMinSaturatedLatency = 45ms;  // Just below the queue that a disk's window keeps.
+
 bool ExceedsByFactor(const pb::Throughput& rate, const pb::Throughput& base_rate, double factor) {
   return DecodeThroughput(rate).Exceeds(DecodeThroughput(base_rate).Scale(factor));
+}
+
+Duration GetLatency(const pb::ResourceLoad& load) {
+  return std::chrono::microseconds(std::min<uint64_t>(load.latency_microseconds(), 1h / 1us));
+}
+
+Duration GetLongestLatency(const pb::OverloadReport& report) {
+  return std::max(GetLatency(report.disk()), GetLatency(report.all_disks()));
 }
 
 }  // namespace
@@ -73,7 +84,8 @@ bool ReplicaLoad::LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_t
   }
   if (!report_.disk().has_backlog()) return false;
   // Devices with similar long latencies may share a queue, and their rates then show only their windows.
-  if (peer.device_time_ > kMinQueueDelay && device_time_ < kSlowLatencyFactor * peer.device_time_)
+  const Duration peer_latency = GetLongestLatency(other);
+  if (peer_latency > kMinQueueDelay && GetLatency(report_.disk()) < kSlowLatencyFactor * peer_latency)
     return false;
   // The rate of a disk says nothing about a server that waits for its CPU.
   if (other.server().has_backlog() && !is_volume_faster(2) &&
@@ -84,6 +96,25 @@ bool ReplicaLoad::LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_t
   return ExceedsByFactor(other.disk().sustained(), report_.disk().delivered(), kCapacityFactor) &&
          (ExceedsByFactor(other.disk().sustained(), sum, kCapacityFactor) ||
           ExceedsByFactor(other.all_disks().sustained(), sum, kCapacityFactor));
+}
+
+bool ReplicaLoad::SharesOverload(const ReplicaLoad& peer, MonotonicTime current_time) const {
+  if (current_time > std::min(report_time_, peer.report_time_) + kReportLifetime) return false;
+  const pb::OverloadReport& other = peer.report_;
+  const auto is_similar = [](const pb::Throughput& rate, const pb::Throughput& peer_rate) {
+    return !ExceedsByFactor(peer_rate, rate, kSimilarityFactor);
+  };
+  if (other.server().has_backlog() && is_similar(report_.server().delivered(), other.server().delivered()))
+    return true;
+  // The rate of a peer is not its capacity if it has only a short burst, or has just stalled.
+  const Duration peer_latency = GetLongestLatency(other);
+  if (peer_latency < kMinSaturatedLatency || peer_latency > kSimilarityFactor * GetLongestLatency(report_))
+    return false;
+  const bool has_slow_neighbors = peer_latency > kMinQueueDelay &&
+                                  ExceedsByFactor(other.all_disks().sustained(), other.disk().sustained(), 2);
+  return (other.disk().has_backlog() || has_slow_neighbors) &&
+         (is_similar(report_.disk().delivered(), other.disk().delivered()) ||
+          is_similar(report_.all_disks().delivered(), other.all_disks().sustained()));
 }
 
 void ReplicaLoad::RecordComparison(int slot_index, bool lacks_capacity, MonotonicTime current_time) {

@@ -34,6 +34,8 @@ class ReplicaLoad {
   // True if the last reports prove that `peer` has over kCapacityFactor times the capacity of this replica,
   // which delays a write.
   bool LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_time) const;
+  // True if `peer` is saturated at little more than this replica's rate.
+  bool SharesOverload(const ReplicaLoad& peer, MonotonicTime current_time) const;
   // Returns since when LacksCapacity has held against the peer in `slot_index`, or MonotonicTime::max().
   MonotonicTime GetLowCapacityTime(int slot_index) const;
   // True if it has held against any peer since kMaxReportInterval before `time`.

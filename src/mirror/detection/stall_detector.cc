@@ -102,12 +102,13 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
       .has_ejection_token = load.report().has_ejection_token()};
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     evidence.server_lag = std::min(evidence.server_lag, survivor->health.GetServerLag(current_time));
-    evidence.survivors.push_back({survivor->mask(),
-                                  std::max(survivor->health.GetPeakWriteLatency(current_time),
-                                           survivor->link.GetOldestRequestAge(CreditClass::kWrite)),
-                                  survivor->health.GetCurrentServerLag(),
-                                  load.GetLowCapacityTime(survivor->slot_index),
-                                  survivor->link.HasHungWrite()});
+    evidence.survivors.push_back(
+        {survivor->mask(),
+         std::max(survivor->health.GetPeakWriteLatency(current_time),
+                  survivor->link.GetOldestRequestAge(CreditClass::kWrite)),
+         survivor->health.GetCurrentServerLag(), load.GetLowCapacityTime(survivor->slot_index),
+         survivor->link.HasHungWrite() || survivor->link.IsStalled(),
+         load.report().disk().has_backlog() && survivor->health.load().report().all_disks().has_backlog()});
   }
   evidence.server_lag = std::max(evidence.server_lag, replica.health.GetServerLag(current_time));
   return evidence;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/coverage.h"
 #include "mirror/detection/timing.h"
 
 namespace sidewinder {
@@ -24,8 +25,11 @@ constexpr Duration kMinHoldTime = 300ms;
 constexpr Duration kTailMemory = 30s;
 // A guest with this much queued would outrun a target even if each write took kMaxHoldTime.
 constexpr uint64_t kDeepQueueBytes = 24 * kMiB;
+constexpr size_t kDeepQueueCount = 2048;  // Half of the credits for writes.
 // A resync with at most this much to copy can end within kMaxHoldTime.
 constexpr uint64_t kFinalCopyBytes = 4 * kMiB;
+// Rates are noisy, and the end of a hold makes all held writes overflow the target's credits.
+constexpr Duration kSharedOverloadLifetime = 3s;
 
 double GetDecayFactor(Duration elapsed) { return std::exp(-ToSeconds(elapsed) / ToSeconds(kAllowedLag)); }
 
@@ -36,7 +40,8 @@ bool IsTarget(const Replica& replica) { return replica.role() == ReplicaRole::kT
 void WritePacer::RecordTargetReply(const Replica& target) {
   TargetReplies& replies = target_replies_[target.slot_index];
   const MonotonicTime current_time = context_.clock.GetTime();
-  replies = {replies.count * GetDecayFactor(current_time - replies.last_time) + 1, current_time};
+  replies.count = replies.count * GetDecayFactor(current_time - replies.last_time) + 1;
+  replies.last_time = current_time;
 }
 
 void WritePacer::RecordSourceReply(MonotonicTime submit_time, MonotonicTime busy_start_time) {
@@ -67,8 +72,35 @@ double WritePacer::GetReplyCount(const Replica& target) const {
 
 // Above the lag at which MustHold keeps a target, so that a paced one can join.
 bool WritePacer::IsBehind(const Replica& target) const {
-  return target.difference.trailing_write_count() > kMinAllowedWriteCount + 2 * GetReplyCount(target) ||
-         HasLateTrailingWrite(target);
+  return !SharesOverload(target) &&
+         (target.difference.trailing_write_count() > kMinAllowedWriteCount + 2 * GetReplyCount(target) ||
+          HasLateTrailingWrite(target));
+}
+
+void WritePacer::UpdateSharedOverload(const Replica& target) {
+  const MonotonicTime current_time = context_.clock.GetTime();
+  for (const Replica* source : context_.replicas.Select(context_.replicas.GetInSyncMask())) {
+    if (target.health.load().SharesOverload(source->health.load(), current_time))
+      target_replies_[target.slot_index].overload_end_time = current_time + kSharedOverloadLifetime;
+  }
+}
+
+// Writes beyond the target's credits would become dirty, faster than a resync's share can copy them.
+bool WritePacer::MustPreventOverflow(const Replica& target, const FrameHeader& header, uint64_t held_bytes,
+                                     size_t held_count) const {
+  const auto is_source_without_credit = [&](const Replica& replica) {
+    return replica.IsReadable() && !replica.link.HasCredit(header);
+  };
+  const bool has_credit = target.link.HasCredit(header);
+  // The write would then wait on the host in any case.
+  if (!has_credit && context_.replicas.GetMask(is_source_without_credit) != 0) return true;
+  return SharesOverload(target) && (!has_credit || held_bytes >= kDeepQueueBytes ||
+                                    held_count + target.difference.trailing_write_count() >= kDeepQueueCount);
+}
+
+bool WritePacer::SharesOverload(const Replica& target) const {
+  return context_.clock.GetTime() < target_replies_[target.slot_index].overload_end_time &&
+         target.link.IsOpen() && !target.link.IsStalled();
 }
 
 bool WritePacer::HasLateTrailingWrite(const Replica& target) const {
@@ -121,6 +153,12 @@ bool WritePacer::MustHold(const FrameHeader& header, MonotonicTime hold_time, ui
     const double reply_count = GetReplyCount(*target);
     const bool is_behind = target->difference.trailing_write_count() > kMinAllowedWriteCount + reply_count ||
                            HasLateTrailingWrite(*target) || !target->link.HasCredit(header);
+    if (is_behind) UpdateSharedOverload(*target);
+    if (is_behind && MustPreventOverflow(*target, header, held_bytes, counts.held)) {
+      CountRareBranch("mirror.write_held_in_overload");
+      context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
+      return true;
+    }
     const bool is_far_slower = kMaxCapacityRatio * reply_count < source_reply_count_;
     if (!is_behind || (is_far_slower && !target->difference.is_resync_overdue())) continue;
     const MonotonicTime hold_end_time =

@@ -6,8 +6,8 @@ namespace sidewinder {
 
 // Decides when new guest writes wait for a resync target that falls behind. Without that, the writes that
 // overflow its credits become dirty faster than the resync copies them. Guests never wait for a target that
-// is silent, nor for one that is far slower than the source while the controller may still replace it. See
-// journal/resync-pacing.md.
+// is silent, nor for one that is far slower than the source while the controller may still replace it. Holds
+// are bounded, unless the source is overloaded too. See journal/resync-pacing.md.
 class WritePacer {
  public:
   struct WriteCounts {
@@ -33,10 +33,17 @@ class WritePacer {
   struct TargetReplies {
     double count = 0;  // Decays exponentially.
     MonotonicTime last_time;
+    MonotonicTime overload_end_time;
   };
 
   // Returns about as many writes as `target` has stored in the last 500 ms.
   double GetReplyCount(const Replica& target) const;
+  // True if the write must wait for `target`, which is behind, however long that takes.
+  bool MustPreventOverflow(const Replica& target, const FrameHeader& header, uint64_t held_bytes,
+                           size_t held_count) const;
+  void UpdateSharedOverload(const Replica& target);
+  // True if the guest would wait about as long without `target`, or once it has rejoined.
+  bool SharesOverload(const Replica& target) const;
   bool HasLateTrailingWrite(const Replica& target) const;
   void UpdateQueueTime(WriteCounts counts);
   Duration GetMaxHoldTime(uint64_t held_bytes, bool is_resync_overdue) const;

@@ -84,6 +84,52 @@ OverloadResult RunThaw(uint64_t seed, Duration freeze_duration) {
   return result;
 }
 
+// Guests offer about twice what one device under six disks serves, and server0 freezes for 4 s.
+OverloadResult RunOverloadedThaw(uint64_t seed) {
+  constexpr Duration kHealTimeout = 120s;
+  LoadedCluster cluster(
+      {.seed = seed, .server_count = 3, .disks_per_server = 2, .volume_count = 6, .has_common_server = true},
+      /*volume_size=*/32 * kMiB);
+  cluster.ShareDevice(800);
+  cluster.StartLoads(MakeOpenLoop(1500));
+  std::vector steps{cluster.RunStep("steady", 4s)};
+  cluster.world().servers()[0].PauseDisks(4s);
+  steps.push_back(cluster.RunStep("freeze", 4s));
+  for (Duration time{}; time < kHealTimeout && cluster.CountUnhealthyVolumes() > 0; time += 10s)
+    steps.push_back(cluster.RunStep(fmt::format("thaw+{}s", time / 1s), 10s));
+  OverloadResult result =
+      CheckFaultTargets(cluster, steps, {.impaired_server = "server0", .bounds_wait = false});
+  if (cluster.CountUnhealthyVolumes() > 0) result.missed_targets.emplace_back("heal");
+  return result;
+}
+
+// Guests overload a shared device, and server0 has six times the load of each peer. As in a file system,
+// durable writes also wait for a time that varies by disk and changes several times per second.
+OverloadResult RunErraticDevice(uint64_t seed) {
+  constexpr int kDiskCount = 4;
+  LoadedCluster cluster({.seed = seed,
+                         .server_count = 7,
+                         .disks_per_server = kDiskCount,
+                         .volume_count = 24,
+                         .has_common_server = true});
+  Scheduler& scheduler = cluster.world().scheduler();
+  for (SimulatedServer& server : cluster.world().servers()) {
+    for (int index = 0; index < kDiskCount; ++index) {
+      server.SetExtraLatency(index, [&scheduler, latency = Duration(), end_time = MonotonicTime()](
+                                        const SimulatedDiskOperation& operation) mutable {
+        if (scheduler.GetTime() >= end_time) {
+          latency = scheduler.random().DrawBool() ? 1ms : scheduler.random().DrawDuration(1ms, 300ms);
+          end_time = scheduler.GetTime() + scheduler.random().DrawDuration(100ms, 1s);
+        }
+        return operation.durability == Durability::kDurable ? latency : 0s;
+      });
+    }
+  }
+  cluster.ShareDevice(kSharedDeviceIops);
+  cluster.StartLoads(MakeOpenLoop(4000));
+  return CheckFaultTargets(cluster, {cluster.RunStep("overload", 20s)}, {.bounds_wait = false});
+}
+
 // Four servers have a CPU quota. That of server0 is `quota_percent` of the others'.
 OverloadResult RunStarvedServer(uint64_t seed, double peer_quota, int quota_percent) {
   LoadedCluster cluster(
@@ -175,6 +221,8 @@ const std::map<std::string, SaturationCase>& GetSaturationCases() {
   static const std::map<std::string, SaturationCase> cases{
       {"thaw", [](uint64_t seed) { return RunThaw(seed, 8s); }},
       {"thaw-control", [](uint64_t seed) { return RunThaw(seed, 0s); }},
+      {"thaw-overload", RunOverloadedThaw},
+      {"erratic-device", RunErraticDevice},
       {"starved-18", [](uint64_t seed) { return RunStarvedServer(seed, 0.15, 18); }},
       {"starved-52", [](uint64_t seed) { return RunStarvedServer(seed, 0.075, 52); }},
       {"starved-control", [](uint64_t seed) { return RunStarvedServer(seed, 0.15, 100); }},

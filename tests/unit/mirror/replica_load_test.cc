@@ -28,12 +28,12 @@ void RecordOverloadReport(ReplicaLoad& load, const pb::OverloadReport& report) {
   load.RecordReport(report, /*oldest_sequence=*/7, /*stream_reply_time=*/{}, kReportTime, kReportTime);
 }
 
-bool CompareReports(const pb::OverloadReport& suspect_report, const pb::OverloadReport& peer_report,
-                    Duration suspect_device_time = {}, Duration peer_device_time = {}) {
+bool CompareReports(pb::OverloadReport suspect_report, pb::OverloadReport peer_report,
+                    Duration suspect_latency = {}, Duration peer_latency = {}) {
   ReplicaLoad suspect;
   ReplicaLoad peer;
-  suspect.RecordOldestWriteReply(TimeAccount{.device_time = suspect_device_time}, kReportTime);
-  peer.RecordOldestWriteReply(TimeAccount{.device_time = peer_device_time}, kReportTime);
+  suspect_report.mutable_disk()->set_latency_microseconds(suspect_latency / 1us);
+  peer_report.mutable_disk()->set_latency_microseconds(peer_latency / 1us);
   RecordOverloadReport(suspect, suspect_report);
   RecordOverloadReport(peer, peer_report);
   return suspect.LacksCapacity(peer, kReportTime);
@@ -62,6 +62,12 @@ TEST(ReplicaLoadTest, SimilarLongLatenciesAreNotComparedByCapacity) {
   EXPECT_FALSE(CompareReports(suspect, peer, 220ms, 200ms));
   EXPECT_TRUE(CompareReports(suspect, peer, 1500ms, 400ms));
   EXPECT_TRUE(CompareReports(suspect, peer, 100ms, 60ms));
+}
+
+TEST(ReplicaLoadTest, FastDiskOfAServerWithLongLatenciesIsNotCompared) {
+  pb::OverloadReport peer = MakeOverloadReport(kSlowRate.Scale(10));
+  peer.mutable_all_disks()->set_latency_microseconds(200ms / 1us);
+  EXPECT_FALSE(CompareReports(MakeOverloadReport(kSlowRate, /*has_disk_backlog=*/true), peer, 220ms, 5ms));
 }
 
 // The host's own link may be the limit, unless the server says that it waits for its CPU.

@@ -44,6 +44,10 @@ TEST(SaturationTest, EqualCpuQuotasServeTheLoad) { ExpectSaturationCasePasses("s
 
 TEST(SaturationTest, ThawOnASharedDevice) { ExpectSaturationCasePasses("thaw", /*seed_count=*/3); }
 
+TEST(SaturationTest, ErraticSharedDeviceEjectsNothing) {
+  ExpectSaturationCasePasses("erratic-device", /*seed_count=*/2);
+}
+
 TEST(SaturationTest, ServerWithAFifthOfTheCpuTime) { ExpectSaturationCasePasses("starved-18"); }
 
 TEST(SaturationTest, ServerWithHalfTheCpuTime) { ExpectSaturationCasePasses("starved-52"); }

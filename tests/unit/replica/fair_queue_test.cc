@@ -142,6 +142,20 @@ TEST_F(FairQueueTest, BackgroundGetsASixteenthOfASaturatedDevice) {
   EXPECT_NEAR(background.finished_count, 625, 20);
 }
 
+TEST(StreamQueueTest, GuestWriteWaitsOnlyForTheBackgroundWriteThatItOverlaps) {
+  StreamQueue queue;
+  for (uint64_t index = 0; index < 64; ++index)
+    queue.Push(
+        {MakeRangeRequest(FrameType::kWriteZeroes, {index * kBlockSize, kBlockSize}, kBackgroundFlag)});
+  EXPECT_FALSE(queue.HasUrgentBackgroundRequest());
+  queue.Push({MakeRangeRequest(FrameType::kWriteZeroes, {50 * kBlockSize, kBlockSize})});
+  EXPECT_TRUE(queue.HasUrgentBackgroundRequest());
+  EXPECT_EQ(queue.Peek(CreditClass::kWrite), nullptr);
+  EXPECT_EQ(queue.Pop(CreditClass::kBackground).header.offset, 50 * kBlockSize);
+  EXPECT_FALSE(queue.HasUrgentBackgroundRequest());
+  EXPECT_NE(queue.Peek(CreditClass::kWrite), nullptr);
+}
+
 TEST(StreamQueueTest, OverlappingWritesLeaveInArrivalOrder) {
   SeededRandom random(1);
   StreamQueue queue;

@@ -1,4 +1,4 @@
-// The writes of the journal.
+// The number of journal batches and markers that a store writes for its requests.
 
 #include <gtest/gtest.h>
 
@@ -50,6 +50,48 @@ class JournalBatchingTest : public testing::Test, public StoreHarness {
   int outstanding_count_ = 0;
   Duration max_latency_{};
 };
+
+TEST_F(JournalBatchingTest, BatchesPerWriteFallAsTheQueueingDelayRises) {
+  int previous_count = 1001;
+  for (const Duration latency : {1ms, 20ms, 50ms, 150ms}) {
+    SetLatency(latency);
+    writes_.clear();
+    WriteBlocks(1000, 3ms);
+    EXPECT_LT(CountWrites(DiskArea::kJournal), previous_count);
+    EXPECT_LE(max_latency_, latency + (latency - 1ms) / 4);
+    previous_count = CountWrites(DiskArea::kJournal);
+  }
+  EXPECT_LT(previous_count, 130);
+}
+
+TEST_F(JournalBatchingTest, WriteOnAnIdleJournalNeverWaits) {
+  SetLatency(300ms);
+  WriteBlocks(100, 10ms);
+  SetLatency(1ms);
+  max_latency_ = 0s;
+  for (int count = 0; count < 10; ++count) WriteBlocks(1, 0s);
+  EXPECT_EQ(max_latency_, 1ms);
+}
+
+TEST_F(JournalBatchingTest, SlowDiskWritesOneMarkerPerSegment) {
+  SetLatency(300ms);
+  WriteBlocks(3000, 1ms);  // About 13 MiB of journal.
+  EXPECT_EQ(CountWrites(DiskArea::kJournalMarkers), 3);
+}
+
+TEST_F(JournalBatchingTest, HungMarkerIsWrittenAgainBeforeItsBatchesComplete) {
+  bool is_first_marker = true;
+  disk->options().should_apply_early = [](const auto&) { return false; };
+  disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
+    return operation.range.offset == layout_.GetMarkerOffset(1) && std::exchange(is_first_marker, false) ? 1h
+                                                                                                         : 0h;
+  };
+  WriteBlocks(600, 2ms);
+  EXPECT_EQ(CountWrites(DiskArea::kJournalMarkers), 2);
+  EXPECT_EQ(max_latency_, 4ms);
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {344 * kBlockSize, kMiB}, 1));
+}
 
 TEST_F(JournalBatchingTest, FileGetsZeroesAheadOfItsBatches) {
   disk->options().is_in_file_system = true;

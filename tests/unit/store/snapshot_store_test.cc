@@ -184,8 +184,11 @@ TEST_F(SnapshotStoreTest, GuestRequestsDuringAMergeTakeOneDiskRound) {
   constexpr Duration kDiskLatency = 100ms;
   ASSERT_EQ(CreateSnapshot(kFirst), absl::OkStatus());
   Fill({kMiB, kBlockSize}, 2);
-  ASSERT_EQ(DeleteSnapshot(kFirst), absl::OkStatus());
+  // The journal takes a rise of the latency since its mount for a queue, and then groups its commits.
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
   disk->options() = {.min_latency = kDiskLatency, .max_latency = kDiskLatency};
+  ASSERT_EQ(DeleteSnapshot(kFirst), absl::OkStatus());
+  ASSERT_GT(snapshots().GetLayerUsage().deleted_layer_count, 0U);
   Duration max_latency{};
   for (int count = 0; snapshots().GetLayerUsage().deleted_layer_count > 0; ++count) {
     ASSERT_LT(count, 10'000);
