@@ -45,6 +45,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Snapshot layers in the store](snapshot-layers.md)
 - [Cutting, backfilling and reverting snapshots](snapshot-cuts.md)
 - [Snapshot records in the controller](snapshot-records.md)
+- [Auditing the contents of snapshots](snapshot-audit.md)
 - [Spreading clones](clone-spreading.md)
 - [Granularity of the write intent](intent-granularity.md)
 - [Metering background traffic](background-limit.md)
