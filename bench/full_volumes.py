@@ -25,7 +25,6 @@ KIB, MIB = 1 << 10, 1 << 20
 # A `spread` volume has data only at the start of each stride. So it needs the checksum pages of a large
 # volume, but little space.
 SPREAD_SEGMENT_SIZE, SPREAD_STRIDE = 32 * KIB, 2 * MIB
-RAW_FILE_SIZE = 512 * MIB
 FIO_REFERENCE_MIX: dict[str, object] = {"bssplit": "4k/58:8k/21:16k/13:32k/8",
                                         "random_distribution": "zoned:20/1:80/99"}
 
@@ -75,7 +74,7 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser.add_argument("--rounds", type=int, default=3, help="runs of each system and case")
     parser.add_argument("--seconds", type=float, default=6, help="length of a run")
     parser.add_argument("--warm-up-seconds", type=float, default=1, help="load before each run")
-    parser.add_argument("--raw-seconds", type=float, default=2, help="length of a run of the raw disk")
+    parser.add_argument("--raw-seconds", type=float, default=6, help="length of a run of the raw disk")
     parser.add_argument("--dense-mib", type=int, default=2048, help="total size of the fully written volumes")
     parser.add_argument("--spread-gib", type=int, default=160, help="total size of those with a 64th written")
     parser.add_argument("--disks-per-server", type=int, default=1, help="of each of the two servers")
@@ -242,8 +241,8 @@ def measure_round(name: str, raw_disk: RawDisk, systems: Mapping[str, System], t
 
 def run_benchmark(arguments: argparse.Namespace) -> ResultTable:
     with ExitStack() as stack:
-        files = stack.enter_context(create_backing_files(arguments.data_directory, RAW_FILE_SIZE))
-        raw_disk = RawDisk(files.get_raw_target(RAW_FILE_SIZE), arguments)
+        files = stack.enter_context(create_backing_files(arguments.data_directory, arguments.dense_mib * MIB))
+        raw_disk = RawDisk(files.get_raw_target(arguments.dense_mib * MIB), arguments)
         builds = {name: SidewinderSystem(stack, name, Path(executable).resolve(), arguments)
                   for name, executable in [("sidewinder", arguments.executable), *arguments.compare]}
         systems: dict[str, System] = dict(builds)
@@ -254,6 +253,9 @@ def run_benchmark(arguments: argparse.Namespace) -> ResultTable:
         for name in arguments.cases:
             for _ in range(arguments.rounds):
                 measure_round(name, raw_disk, systems, table)
+                # The first system after the raw disk meets the write-back that it has left in the device.
+                first_name = next(iter(systems))
+                systems[first_name] = systems.pop(first_name)
         for build in builds.values():
             build.check_contents()
     return table
