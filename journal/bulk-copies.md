@@ -21,3 +21,30 @@ That limit counts the time from a reply's header to its end, which on a fast lin
 The target's server states its fraction when it admits the resync. An older server states none, and so gets the old behavior.
 
 A larger window can exceed the target's credit. Such a copy used to be dropped, and read again in a later pass. It now waits on the host with its capture of guest writes, and is sent when an earlier copy ends.
+
+## Results
+
+`bench/bulk_copy.py --sparse --data-mib 640` on an idle virtual machine with 32 cores and one ext4 disk. Medians (ranges) of three alternating runs.
+The raw disk copied 751 MiB/s (680-1,002) between two files, and wrote 632 (583-859) to each of two.
+
+| Build | Move, MiB/s | Share of raw | Import with nbdcopy, share | With qemu-img |
+| --- | --- | --- | --- | --- |
+| 2.0.1, which has no limit on the link | 362 (359-415) | 0.50 (0.42-0.53) | 0.70 (0.44-0.70) | 0.47 (0.33-0.54) |
+| Only the link's limit loosened | 346 (343-347) | 0.43 (0.37-0.44) | 0.70 (0.62-0.70) | 0.47 (0.45-0.51) |
+| **The window too** | 511 (503-623) | 0.71 (0.70-0.83) | 0.65 (0.65-0.75) | 0.47 (0.45-0.47) |
+
+Two series on another such machine ran out of time, and left one sample each: 187 MiB/s with neither change, on sparse files, and 224 with only the window, on written ones.
+So the link's limit had halved a move since 2.0.1 on that CPU. It still does so at a fraction of 0.5 or less, wherever the servers would allow more.
+On a busy machine with three cores, a move had 0.60 (0.53-0.75) against 0.55 (0.29-0.61) for 2.0.1.
+
+**Both targets are missed, the move's narrowly.** Nothing was changed for imports, whose differences above are noise.
+
+| Operation | The host's CPU time per GiB | Share of one core | Share of raw at a whole core |
+| --- | --- | --- | --- |
+| Move | 1.47 s | 0.73 | 0.93 |
+| Import with nbdcopy | 1.99 s | 0.82 | 0.81 |
+
+One thread serves a volume, and for an import it encrypts and sends each byte twice. In its profile, copies in user space have 16%, AES 12%, and the kernel most of the rest.
+Encrypting without the copy into the record would save at most 11%, and was not built. By default `qemu-img convert` keeps its writes in order, which is the likely cause of its lower share; `-W` was not measured.
+
+The benchmark sets `disk_bandwidth`. Without it, the [bandwidth check](host-link-limit.md#a-disk-of-unknown-bandwidth) still understates the disk, and so limits a move at any fraction.

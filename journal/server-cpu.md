@@ -106,3 +106,24 @@ The busiest volume has 10,700 IOPS, of which 7,000 are writes.
   4,096 writes and 1,024 reads, the connection's credits. A backlog thus drains at 0.7 of the offered rate.
 - With tails and pauses it completed 18,000-19,000, while the server mostly held 1,000-3,000 writes. That limit lies before the server, and
   was not found.
+
+## Twice the floor
+
+The target for one volume's 4 KiB writes at depth 128 on tmpfs was twice the floor's CPU time. It is **missed**, and nothing of the following is in the product; see [the patches](../experiments/server_cpu/README.md).
+Medians (ranges) of three alternating runs of `bench/cpu_cost.py`, in µs per write:
+
+| Machine | Floor | Floor that also writes a journal | Sidewinder |
+| --- | --- | --- | --- |
+| 32 idle cores | 4.9 (4.8-5.0) | Not run | 11.7 (11.5-13.0), or 2.4 times |
+| Three busy cores, without polling | 2.6 (2.0-3.1) | 4.8 (3.7-4.9), or 1.85 times | 10.5 (9.7-11.4), or 4.1 times |
+
+The second floor only copies each block, appends 16 at a time to a log, and writes each in place 4 MiB later. It has no checksum, index, ordering, intent or scheduling.
+So writing twice takes nearly all of the target. In Sidewinder's profile the kernel has 41%, libraries 16%, and the product 43%, of which no function has over 2.1 points.
+
+| Change, in four paired runs without polling | New ÷ old CPU time |
+| --- | --- |
+| Prefetching a write's cache group and checksum entry, whose misses show as 3.9% | 1.00, 1.01, 1.00, 1.00 |
+| A `GetTime` that is not virtual, which shows as 1.6% | 1.01, 0.90, 1.05, 0.97 |
+| `-fno-plt -mpopcnt` | 0.98, 1.03, 0.96, 1.02 |
+
+The wrong guess was again that a function's samples are what its removal saves. The remaining steps are `./sw optimize`, which gave servers 0.88, and a design that writes small blocks once.

@@ -22,3 +22,20 @@ cores would miss the target. That was not run.
 
 With format 2, a mount reads both copies of each table: 4.0 GiB of metadata in all. With 24 disks on one ext4 disk and 40 hosts, on a
 machine with a load average of 56 on 32 cores, the restarts took 8.4, 7.7 and 7.5 s. The checksum logs were nearly empty; a full one adds 32 MiB per disk.
+
+## With full checksum logs
+
+In format 5 a mount reads a checksum log of up to 67 MB twice, and the runs above had nearly none. Filling 24 logs through real guests would take 80 million writes.
+`--full-logs` leaves one extent in each 128 MiB free, and lets the real store write zeroes to every second block of those: 4.6 million writes per disk, which exceed a period of the sweep.
+Only their data is dropped, and the sparse file returns the same. Every sweep group then has pending changes, but only one page of each takes space.
+
+| Disks on tmpfs; traffic before the kill | Until every replica is read, s | Metadata read and written, per disk | Peak memory before the kill, MB per TB |
+| --- | --- | --- | --- |
+| 24 with 118 TB, on 32 idle cores; 13,000 IOPS from 40 hosts | 4.5, 4.2 | 300 MiB | 60, 58 |
+| 2, on three busy cores; their share of a burst, with the reference tails | 5.7, 5.9 | 700 and 600 MiB | 76, **120** |
+
+The period needs no shortening. The 7 GiB of the first row come from memory; 24 real disks would each deliver 300 MiB.
+
+The peak of 120 **misses** the 100 MB. Unlike the first, it includes the mount after a crash in a burst, which holds the whole journal in memory, and the resync of the peer. The two were not told apart.
+After that mount the server had 68. The burst with 24 disks completed one restart, but had not ended 90 s into the second round when its time ran out, and left no figures. That was not diagnosed.
+The page cache is nearly empty in these runs, but it shares one bound of 24 MiB per TiB with the log's changes.
