@@ -45,6 +45,26 @@ Any reply on an open stream is a confirmation, since a server closes the stream 
 
 The ejection does not use the rules of a blocked write. Those take an idle disk whose server answers polls for a stalled one after 500 ms, and a confirmation needs no disk.
 
+## What reads cost
+
+The target was 10%. [docs/quorum.md](../docs/quorum.md#cost) has the figures: small reads from a real disk meet it, while 128 KiB reads and deep queues on tmpfs miss it. All runs had three cores for four busy processes.
+
+| Observation or attempt | Numbers |
+| --- | --- |
+| 128 KiB reads: the requests shorten the servers' waits, which fits their polling instead of sleeping. | CPU time per read rose from 50–66 and 27–38 µs on the two servers to 84–98 µs on each. The host's stayed at about 70 µs, but it was preempted 0.55 times per read instead of 0.1. |
+| 4 KiB at depth 32 on tmpfs: CPU time barely changes. Each server's half of the queue waits for the other's, so the stages probably overlap less. | +30 to +37% latency for +5 to +10% CPU time |
+| Tried: in a deep queue, send at most one request per half of the read latency. I expected it to halve the cost of large reads. | Disk: 13% to 10% at depth 32, and 10% to 12% for 128 KiB. tmpfs: 37% to 31%, and 31% to 37%. That is noise, so it was dropped. |
+| No timer for a read that is confirmed in time | It saves one wake-up per read of a quiet volume. The runs were too noisy to show it: −1 to +24% CPU time before, 0 to +14% after. |
+| Depth 1 on tmpfs is 15 to 22% faster in quorum mode. | Not explained. On the disk it is equal. |
+| Default volumes, 4 KiB at depth 32, against the commit before this work; medians of 7 alternating rounds | 84,200 against 84,700 IOPS, and 7.6 against 7.5 µs of host CPU time |
+
+Not tried: keeping confirmation requests out of the polling policy's statistics.
+
+## A dead host
+
+Quorum volumes may have a replica in their host's rack, so a lost rack can take both. The [suspension of an owner](owner-suspension.md) required every in-sync server to have lost it, and would have left them on one copy until a takeover.
+In quorum mode, all but one suffice: without those and etcd, the owner answers nothing. That model now has the mode too. `server ok-to-stop` uses the same condition.
+
 ## Other features
 
 | Feature | Why it needs no change |
@@ -54,4 +74,3 @@ The ejection does not use the rules of a blocked write. Those take an idle disk 
 | Moves | A joining replica does not count as one of the two confirmations (`JoiningReplicaCountsAsInSync`), but a read waits for it while only one is in sync. |
 | Standbys | A forwarded read goes through the owner's mirror, and so is confirmed. A handover is a clean grant. |
 | Snapshots | A cut is confirmed only after every earlier write is acknowledged, and the controller accepts it only from the current generation. |
-| `server ok-to-stop` | It still refuses while a volume's host is down and not yet suspended. That host may be running without the control plane, and would then wait for etcd. |
