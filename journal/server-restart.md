@@ -36,6 +36,6 @@ Only their data is dropped, and the sparse file returns the same. Every sweep gr
 
 The period needs no shortening. The 7 GiB of the first row come from memory; 24 real disks would each deliver 300 MiB.
 
-The peak of 120 **misses** the 100 MB. Unlike the first, it includes the mount after a crash in a burst, which holds the whole journal in memory, and the resync of the peer. The two were not told apart.
+The peak of 120 **misses** the 100 MB. It is reached during the mount after a crash in a burst, which holds the whole journal in memory: a second run had 121 directly after that restart, and 86 after the next. Replaying the journal in parts was not built.
 After that mount the server had 68. The burst with 24 disks completed one restart, but had not ended 90 s into the second round when its time ran out, and left no figures. That was not diagnosed.
 The page cache is nearly empty in these runs, but it shares one bound of 24 MiB per TiB with the log's changes.
