@@ -16,6 +16,8 @@ from harness.phase_meter import PhaseMeter
 from harness.reference_scenario import (REFERENCE_BURST_DELAYS, SHARED_SERVER, ReferenceScenario,
                                         add_scenario_arguments, describe_scenario, start_reference_scenario)
 from harness.snapshot_rotation import SnapshotRotation
+from harness.saturation_report import add_ejections
+from harness.saturation_run import select_false_ejections
 from harness.time_breakdown import add_event_times, add_phase_usage, read_event_times
 from harness.timeline import save_timeline
 
@@ -147,15 +149,16 @@ def read_back_from_shared_server(scenario: ReferenceScenario) -> None:
 
 
 def add_state_requirements(summary: Summary, scenario: ReferenceScenario, violations: list[StateViolations],
-                           ejections: list[JsonObject]) -> None:
+                           ejections: list[JsonObject], freeze_unix_seconds: float) -> None:
     unwritten_volumes = list_unwritten_volumes(scenario)
     summary.add_requirement("freeze: unwritten volumes not intact",
                             max(check.degraded_unwritten_volume_count for check in violations))
     summary.add_requirement("freeze: volumes without an in-sync replica",
                             max(check.volume_without_replica_count for check in violations))
     summary.add_requirement("ejections", len(ejections), len(scenario.volumes) - len(unwritten_volumes))
-    summary.add_requirement("ejections of good replicas",
-                            sum(ejection["server"] != SHARED_SERVER for ejection in ejections))
+    add_ejections(summary, "ejections of good replicas",
+                  [ejection for ejection in ejections if ejection["server"] != SHARED_SERVER])
+    add_ejections(summary, "false or repeated ejections", select_false_ejections(ejections, freeze_unix_seconds))
     summary.add_requirement("ejections in idle or read-only volumes",
                             sum(ejection["volume"] in unwritten_volumes for ejection in ejections))
 
@@ -223,7 +226,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     for phase in ("freeze", "resync"):
         summary.add_rate_target(phase, meter.phases[phase].goodput_iops,
                                 arguments.rate * (arguments.burst_factor if arguments.survivor_burst else 1))
-    add_state_requirements(summary, scenario, violations, ejections)
+    add_state_requirements(summary, scenario, violations, ejections, meter.phases["freeze"].start_unix_seconds)
     if arguments.snapshots:
         rotation.add_results(summary)
         add_limit_requirements(summary, samples, shared_server["bandwidth_bytes_per_second"])
