@@ -158,7 +158,8 @@ def add_state_requirements(summary: Summary, scenario: ReferenceScenario, violat
     summary.add_requirement("ejections", len(ejections), len(scenario.volumes) - len(unwritten_volumes))
     add_ejections(summary, "ejections of good replicas",
                   [ejection for ejection in ejections if ejection["server"] != SHARED_SERVER])
-    add_ejections(summary, "false or repeated ejections", select_false_ejections(ejections, freeze_unix_seconds))
+    add_ejections(summary, "false or repeated ejections",
+                  select_false_ejections(ejections, freeze_unix_seconds))
     summary.add_requirement("ejections in idle or read-only volumes",
                             sum(ejection["volume"] in unwritten_volumes for ejection in ejections))
 
@@ -226,7 +227,8 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     for phase in ("freeze", "resync"):
         summary.add_rate_target(phase, meter.phases[phase].goodput_iops,
                                 arguments.rate * (arguments.burst_factor if arguments.survivor_burst else 1))
-    add_state_requirements(summary, scenario, violations, ejections, meter.phases["freeze"].start_unix_seconds)
+    add_state_requirements(summary, scenario, violations, ejections,
+                           meter.phases["freeze"].start_unix_seconds)
     if arguments.snapshots:
         rotation.add_results(summary)
         add_limit_requirements(summary, samples, shared_server["bandwidth_bytes_per_second"])

@@ -56,9 +56,9 @@ TEST(SaturationTest, SaturatedDiskSlowsDown) { ExpectSaturationCasePasses("slowd
 
 TEST(SaturationTest, SaturatedCpuSlowsDown) { ExpectSaturationCasePasses("slowdown-cpu", /*seed_count=*/3); }
 
-// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
-TEST(SaturationTest, DISABLED_WorkUnderRisingLatency) { ExpectSaturationCasePasses("work-latency"); }
+TEST(SaturationTest, WorkUnderRisingLatency) { ExpectSaturationCasePasses("work-latency"); }
 
+// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
 TEST(SaturationTest, DISABLED_WorkUnderRisingLoadOnTwoDisks) { ExpectSaturationCasePasses("work-two-disks"); }
 
 TEST(SaturationTest, DISABLED_WorkUnderRisingLoadOnManyDisks) {

@@ -56,6 +56,27 @@ TEST(SlowServerTest, IdlePeerShowsTheCapacityOfAllItsDisks) {
   EXPECT_EQ(RunWithIndependentLimits(12 * kMiB, 6 * kMiB, 5s, /*has_idle_peer=*/true), 0);
 }
 
+// server1 falls to 3% of its capacity, and server0 freezes before the ejection is due.
+TEST(SlowServerTest, SlowReplicaIsNotEjectedForAFrozenOne) {
+  ConfigureTrace(spdlog::level::err);
+  for (const Duration freeze_delay : {600ms, 700ms, 800ms, 900ms}) {
+    World world(
+        {.host_count = 1, .volume_size = 16 * kMiB, .medium = {.size = 16 * kGiB}, .checks_timing = false});
+    world.RunFor(2s);
+    world.servers()[1].SetFault(LimitFault{.bytes_per_second = 3 * kMiB});
+    QueuedLoad load(world.scheduler(), world.guests().front(), {64 * kKiB, 1, 128});
+    for (Duration time{}; time < 4s; time += 1ms) {
+      if (time == freeze_delay) world.servers()[0].SetFault(FreezeFault{});
+      load.Advance(/*is_active=*/true);
+      world.RunFor(1ms);
+    }
+    for (const MirrorEvent& event : world.mirror_events()) {
+      EXPECT_FALSE(event.kind == MirrorEvent::Kind::kEjected && event.server == "server1")
+          << "freeze_delay_ms=" << freeze_delay / 1ms << ": " << event.detail;
+    }
+  }
+}
+
 TEST(SlowServerTest, ManyDisksWithHalfTheBandwidthStay) {
   EXPECT_EQ(RunWithIndependentLimits(12 * kMiB, 6 * kMiB, 5s), 0);
 }
