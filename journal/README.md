@@ -42,6 +42,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Admitting writes while a checkpoint is slow](store-admission.md)
 - [Split blocks, block markers and the pace of checksum passes](split-blocks.md)
 - [Disk format 5: block entries, the sweep and the conversion](format-5.md)
+- [What limits writes](write-limits.md)
 - [Snapshot layers in the store](snapshot-layers.md)
 - [Cutting, backfilling and reverting snapshots](snapshot-cuts.md)
 - [Snapshot records in the controller](snapshot-records.md)

@@ -102,7 +102,7 @@ change since, against bb4060c, so it isolates no single gain. Each of three roun
 | Server CPU per cached read, µs | 15, 15, 15 | 15, 14, 15 | |
 
 The raw disk's rate changed by up to 3.7 times between rounds, and a share above 1 probably means that it was slow during its own 2 s. Without that round, cold writes reach 0.69-0.79.
-The gains of the cold cases are far larger than this noise; the differences for 1 MiB writes are not. The loss at depth 1 is not diagnosed. The new build always ran first after the raw disk, which may bias it.
+The gains of the cold cases are far larger than this noise; the differences for 1 MiB writes are not. The new build always ran first after the raw disk, and [the loss at depth 1 did not recur](write-limits.md#depth-1) in alternating order.
 Runs of 5 s cover no whole period of the sweep.
 
 ## The conversion
