@@ -335,7 +335,7 @@ std::vector<RepairStep> AutomaticMovePlanner::PlanMoves(const FleetSnapshot& fle
     disk.is_usable &= !target_retry_times_.contains(disk.report->disk_id());
   for (const MoveRule* rule : rules) MoveRulePass(*rule, plan, random_, unix_milliseconds).AddMoves();
   if (spreads_clones)
-    std::ranges::move(AddCloneMoves(census, policy_.overcommit_ratio, plan),
+    std::ranges::move(AddCloneMoves(census, policy_.overcommit_ratio, plan, random_),
                       std::back_inserter(copy_volume_steps_));
   for (const RepairStep& step : plan.steps()) {
     CountRareBranch("control.automatic_move");

@@ -240,6 +240,26 @@ void MoveCloneAnywhere(MovePlan& plan, const MovePlan::Replica& replica) {
     plan.AddMove(replica, *target, kCloneCause);
 }
 
+// Returns the number of replicas for which it has sought a target.
+int MoveClonesOffDisk(const SpreadDisk& disk, std::map<SnapshotId, FamilySpreader>& spreaders,
+                      double overcommit_ratio, MovePlan& plan) {
+  int attempt_count = 0;
+  for (const MovePlan::Replica& replica : disk.replicas) {
+    if (replica.volume->origin_snapshot_id() == 0 || plan.IsMoving(replica)) continue;
+    const auto entry = spreaders.find(replica.volume->origin_snapshot_id());
+    FamilySpreader* spreader = entry == spreaders.end() ? nullptr : &entry->second;
+    const bool is_overcommitted = IsOvercommitted(disk.space, *disk.report, overcommit_ratio);
+    if (!is_overcommitted && (spreader == nullptr || !spreader->HasTooManyClones(disk))) continue;
+    if (disk.outgoing_count >= kMaxOutgoingCloneCount || attempt_count == 2 * kMaxOutgoingCloneCount ||
+        plan.CountMoves(kCloneCause) >= kMaxCloneMoveCount)
+      break;
+    ++attempt_count;
+    if (spreader != nullptr && (spreader->MoveClone(disk, replica) || spreader->IsCopying())) continue;
+    if (is_overcommitted) MoveCloneAnywhere(plan, replica);
+  }
+  return attempt_count;
+}
+
 }  // namespace
 
 bool CloneCensus::NeedsPlan() const {
@@ -296,8 +316,8 @@ std::vector<CopyVolumeStep> PlanCopyVolumeDeletions(const CloneCensus& census, c
   return steps;
 }
 
-std::vector<CopyVolumeStep> AddCloneMoves(const CloneCensus& census, double overcommit_ratio,
-                                          MovePlan& plan) {
+std::vector<CopyVolumeStep> AddCloneMoves(const CloneCensus& census, double overcommit_ratio, MovePlan& plan,
+                                          std::mt19937_64& random) {
   std::vector<CopyVolumeStep> steps;
   // A server of an earlier release cannot hold a copy, and no such host was tested with a replacement that
   // inherits data.
@@ -312,21 +332,13 @@ std::vector<CopyVolumeStep> AddCloneMoves(const CloneCensus& census, double over
     if (family.snapshot != nullptr && is_upgraded)
       spreaders.try_emplace(snapshot_id, family, overcommit_ratio, plan).first->second.AddCopySteps(steps);
   }
-  for (const SpreadDisk& disk : plan.disks()) {
-    int attempt_count = 0;  // Each visits every disk.
-    for (const MovePlan::Replica& replica : disk.replicas) {
-      if (plan.CountMoves(kCloneCause) >= kMaxCloneMoveCount) return steps;
-      if (disk.outgoing_count >= kMaxOutgoingCloneCount || attempt_count == 2 * kMaxOutgoingCloneCount) break;
-      if (replica.volume->origin_snapshot_id() == 0 || plan.IsMoving(replica)) continue;
-      const auto entry = spreaders.find(replica.volume->origin_snapshot_id());
-      FamilySpreader* spreader = entry == spreaders.end() ? nullptr : &entry->second;
-      const bool is_overcommitted = IsOvercommitted(disk.space, *disk.report, overcommit_ratio);
-      if (!is_overcommitted && (spreader == nullptr || !spreader->HasTooManyClones(disk))) continue;
-      ++attempt_count;
-      if (spreader != nullptr && (spreader->MoveClone(disk, replica) || spreader->IsCopying())) continue;
-      if (is_overcommitted) MoveCloneAnywhere(plan, replica);
-    }
-  }
+  // Each attempt visits every disk, so their number is bounded. The random start gives every disk its turn.
+  const std::vector<SpreadDisk>& disks = plan.disks();
+  const size_t first_index = random();
+  int attempt_count = 0;
+  for (size_t count = 0; count < disks.size() && attempt_count < 4 * kMaxCloneMoveCount; ++count)
+    attempt_count += MoveClonesOffDisk(disks[(first_index % disks.size() + count) % disks.size()], spreaders,
+                                       overcommit_ratio, plan);
   return steps;
 }
 

@@ -45,6 +45,7 @@ std::vector<CopyVolumeStep> PlanCopyVolumeDeletions(const CloneCensus& census, c
                                                     uint64_t unix_milliseconds);
 
 // Adds the moves of copy volumes and clones to `plan`, and returns the other steps.
-std::vector<CopyVolumeStep> AddCloneMoves(const CloneCensus& census, double overcommit_ratio, MovePlan& plan);
+std::vector<CopyVolumeStep> AddCloneMoves(const CloneCensus& census, double overcommit_ratio, MovePlan& plan,
+                                          std::mt19937_64& random);
 
 }  // namespace sidewinder
