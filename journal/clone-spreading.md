@@ -32,8 +32,8 @@ If either disk has lost that snapshot, or the ids differ, everything is compared
 
 | Image | With full comparisons | Comparing only the changes |
 | --- | --- | --- |
-| 64 MiB | 85 s, of which moves of clones took 64 s; one run | Not yet measured |
-| 256 MiB | Not run. The moves grow with the image, so about 5 minutes. | 52 s; one run |
+| 64 MiB | 85 s, of which moves of clones took 64 s; one run | 26, 28 and 30 s |
+| 256 MiB | Not run. The moves grow with the image, so about 5 minutes. | 38, 39, 43 and 52 s |
 
 The fullest disk ended with 25 replicas against a mean of 16.7, and every disk held the image once. A 2 GiB image on 24 disks did not fit in the machine's memory.
 The moves of clones are now bound by the leader, which plans once a second and starts at most eight per disk.
@@ -48,6 +48,10 @@ At a ratio of 1 it is refused instead, because that setting promises that no dis
 ## Wrong guesses
 
 - I expected the simulator's seeds that start with clones to cover the skip. It ran in 0 of 700, since they delete the source at once. A seeded scenario covers it instead.
+- The first version of that scenario failed in 1 of 200 seeds, with and without the skip: its final check cut the power while a write was outstanding. It now waits for the writes.
+  It then passed all 200, and fails if the changes or the origin's id are ignored.
+- Every run raised `VOLUME_DEGRADED` for up to a second, and I suspected the inheriting replacements. It happens at the end of any move: etcd's set has dropped the old replica, and the owner's
+  stored status does not have the new one yet. Short moves only made it frequent. The check now recognizes that state. The decisions that can cost data still count only what both confirm.
 
 ## Open
 

@@ -316,6 +316,23 @@ void CountSnapshots(const FleetSnapshot& fleet, ClusterStatus& status, Findings&
   }
 }
 
+// True if a move has ended in the stored set, and the owner's stored status is still from before that. Each
+// then denies one replica, although the volume has all its copies.
+bool IsStatusBehindMove(const pb::VolumeRecord& volume, const VolumeHealth& health) {
+  const auto is_member = [&](const ReplicaAssessment& replica) {
+    return IsInSync(volume.membership(), replica.location->replica_id());
+  };
+  const auto has_just_retired = [&](const ReplicaAssessment& replica) {
+    return replica.location->retiring() && !is_member(replica) &&
+           replica.report->state() == pb::AttachmentStatus::Replica::IN_SYNC;
+  };
+  const auto is_working_member = [&](const ReplicaAssessment& replica) {
+    return is_member(replica) && replica.IsReachable() && !replica.is_path_lost;
+  };
+  return std::ranges::any_of(health.replicas, has_just_retired) &&
+         health.CountServers(is_working_member) >= GetReplicaCount(volume.layout());
+}
+
 void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& findings) {
   std::array<uint32_t, Volume::State_ARRAYSIZE> state_counts{};
   for (const SharedVolume& volume : fleet.volumes) {
@@ -337,6 +354,7 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
     }
     findings.AddIf(health.state == Volume::STALLED, kVolumeStalled, name);
     const auto has_copy_count = [&](int copy_count) {
+      if (IsStatusBehindMove(*volume, health)) return false;
       return (health.available_copy_count == copy_count && health.state != Volume::STALLED) ||
              health.CountServers(std::mem_fn(&ReplicaAssessment::IsInSync)) == copy_count;
     };

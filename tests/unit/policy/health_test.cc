@@ -39,6 +39,19 @@ TEST_F(AttachedVolumeTest, FinishedResyncAddsNoProgressToTheNextOne) {
   EXPECT_EQ(description.replicas(1).resync_copied_bytes(), 1);
 }
 
+TEST_F(AttachedVolumeTest, StatusFromBeforeTheEndOfAMoveRaisesNoCheck) {
+  volume.mutable_layout()->mutable_replicas(0)->set_retiring(true);
+  *volume.mutable_layout()->add_replicas() = MakeTestLocation(3, 2);
+  *volume.mutable_membership() = MakeMembership(volume.generation(), 2, {2, 3});
+  *volume.mutable_status() = status;
+  FleetSnapshot fleet = MakeTestFleet(3, 1, {volume});
+  const auto is_degraded =
+      testing::Contains(testing::Property(&pb::admin::HealthCheck::code, "VOLUME_DEGRADED"));
+  EXPECT_THAT(SummarizeFleet(fleet, {}).checks(), testing::Not(is_degraded));
+  fleet.topology.server_presence_counts.erase("server2");
+  EXPECT_THAT(SummarizeFleet(fleet, {}).checks(), is_degraded);
+}
+
 TEST(DetachedVolumeTest, UncleanVolumeNamesTheReplicaThatItsRebuildWaitsFor) {
   const Topology topology = MakeTestFleet(3).topology;
   pb::VolumeRecord volume = MakeTestVolume();
