@@ -53,6 +53,20 @@ void RetryingDisk::ReportError(absl::Status error, Task retry) {
       RunOnSuccess(std::move(retry)));
 }
 
+// A delay would hold up the guest writes behind it in the journal. So the first block tests the disk, which
+// keeps the retries on a failing one within the background limit.
+void RetryingDisk::RetryBackgroundWrite(Disk& disk, uint64_t offset, const BufferList& data,
+                                        Durability durability, StatusCallback done) {
+  constexpr TrafficClass kClass = TrafficClass::kBackground;
+  if (GetTotalSize(data) <= kBlockSize || data.front().size() < kBlockSize)
+    return disk.Write(offset, data, durability, kClass, std::move(done));
+  disk.Write(offset, {data.front().Slice(0, kBlockSize)}, durability, kClass,
+             [&disk, offset, data, durability, done = std::move(done)](absl::Status status) mutable {
+               if (!status.ok()) return done(std::move(status));
+               disk.Write(offset, std::move(data), durability, kClass, std::move(done));
+             });
+}
+
 void RetryingDisk::StartAttempt(std::unique_ptr<Request> request) {
   ++in_flight_count_;
   request->attempt_number = ++attempt_count_;

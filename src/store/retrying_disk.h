@@ -61,7 +61,9 @@ class RetryingDisk {
   template <typename Callback>
   void Write(uint64_t offset, BufferList data, Durability durability, TrafficClass traffic_class,
              Callback callback) {
-    auto operation = [=, data = std::move(data)](Disk& disk, StatusCallback done) {
+    auto operation = [=, data = std::move(data), is_retry = false](Disk& disk, StatusCallback done) mutable {
+      if (std::exchange(is_retry, true) && traffic_class == TrafficClass::kBackground)
+        return RetryBackgroundWrite(disk, offset, data, durability, std::move(done));
       disk.Write(offset, data, durability, traffic_class, std::move(done));
     };
     Run(std::move(operation), std::move(callback), /*is_write=*/true);
@@ -92,6 +94,8 @@ class RetryingDisk {
     Callback callback;
   };
 
+  static void RetryBackgroundWrite(Disk& disk, uint64_t offset, const BufferList& data, Durability durability,
+                                   StatusCallback done);
   void StartAttempt(std::unique_ptr<Request> request);
   void FinishAttempt(std::unique_ptr<Request> request, const absl::Status& status);
   void ScheduleRetry();

@@ -15,8 +15,6 @@ OPEN_BUGS = [
      "probes, polls and hedges per request rise with the load on a device that many disks share"),
     ("overload_test", "SaturationTest.DISABLED_WorkUnderRisingLoadOnASharedCpu",
      "goodput collapses when guests overload a core that hosts and servers share"),
-    ("replica_test", "BackgroundLimiterTest.DISABLED_RetriesAfterWriteErrors",
-     "the retries of a resync's failed writes exceed 20% of a disk"),
     ("replica_test", "BackgroundLimiterTest.DISABLED_DiskSlowsDownBetweenBandwidthChecks",
      "without disk_bandwidth, a resync exceeds 20% of a disk that slows down suddenly, for up to 2 s"),
     ("mirror_test", "DelayedAttachTest.DISABLED_ReplicaGoesSilentBesideASlowSurvivor",

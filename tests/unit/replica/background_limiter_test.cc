@@ -209,8 +209,7 @@ TEST(BackgroundLimiterTest, DISABLED_DiskSlowsDownBetweenBandwidthChecks) {
   load.RunFor(3s);
 }
 
-// An open bug. The store's retries are charged, but not delayed.
-TEST(BackgroundLimiterTest, DISABLED_RetriesAfterWriteErrors) {
+TEST(BackgroundLimiterTest, RetriesAfterWriteErrors) {
   constexpr uint64_t kLowBandwidth = 5 * kMiB;
   TestServer server({.disk_bandwidth = kLowBandwidth});
   const auto client = server.OpenNewReplica(1);
