@@ -38,6 +38,8 @@ class EventLoop {
 
   // The longest time, in at least the last 2 s, from GetTime() until that iteration's output was sent.
   virtual Duration GetPeakSendDelay() const = 0;
+  // For how long every iteration of this thread has left a socket with more to transfer.
+  virtual Duration GetBacklogDuration() const { return {}; }
 
   // A hint for how to wait: a request has arrived, and its volume or disk has `request_count` outstanding.
   virtual void RecordQueueDepth(size_t /*request_count*/) {}

@@ -103,9 +103,11 @@ void UringEventLoop::DrainOperations() {
 void UringEventLoop::Run() {
   UpdateSchedule();
   while (!std::exchange(is_stopping_, false)) {
+    const bool has_backlog = skips_batch_interval_;
     const bool has_batch = WaitForBatch();
     // Read before the completions: after a pause of the process, no timer may expire ahead of pending input.
     current_time_ = has_batch ? ReadClock() : WaitForEvents();
+    if (!has_backlog) backlog_start_time_ = current_time_;
     batching_policy_.StartIteration(current_time_, has_batch);
     RunCompletions();
     // A follower that joins meanwhile waits for the next iteration, which has its pending input.

@@ -79,6 +79,7 @@ class UringEventLoop final : public EventLoop {
   Duration GetPeakSendDelay() const override {
     return std::max(peak_send_delay_.GetPeak(GetTime()), runner_->peak_send_delay_.GetPeak(GetTime()));
   }
+  Duration GetBacklogDuration() const override { return GetTime() - runner_->backlog_start_time_; }
   void RecordQueueDepth(size_t request_count) override {
     runner_->polling_policy_.RecordQueueDepth(request_count);
   }
@@ -171,6 +172,7 @@ class UringEventLoop final : public EventLoop {
   std::vector<std::promise<void>>
       follower_releases_;  // The destruction of one wakes a follower's own thread.
   MonotonicTime current_time_;
+  MonotonicTime backlog_start_time_ = current_time_;
   RecentPeak peak_send_delay_{2s};
 
   // These belong to the thread of `runner_`.

@@ -7,6 +7,8 @@ namespace {
 
 using SectorState = ReplicaDifference::SectorState;
 
+// A thread that has been behind its sockets for this long lacks CPU time, and runs one copy at a time.
+constexpr Duration kMinHostBacklog = 100ms;
 constexpr Duration kFailedPassDelay = 250ms;
 constexpr Duration kBlockedPassDelay = 10s;
 // A source that has been unavailable or failed every read for this long no longer holds up what another
@@ -41,7 +43,9 @@ void BlockCopier::StartCopies() {
           context_.environment.copy_pacer.GetResumeTime() - context_.environment.loop.GetTime();
       delay > 0s)
     return context_.clock.WakeAfter(delay);
-  while (!window_.IsFull()) {
+  const bool yields_cpu =
+      window_.priority() == 0 && context_.environment.loop.GetBacklogDuration() >= kMinHostBacklog;
+  while (yields_cpu ? window_.IsEmpty() : !window_.IsFull()) {
     const std::optional<ByteRange> range = SelectNextRange();
     if (!range) return;
     window_.AddCopy(range->length);
