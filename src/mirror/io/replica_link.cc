@@ -285,10 +285,9 @@ void ReplicaLink::RecordProgress(const FrameHeader& request, const FrameHeader& 
       GetCreditClass(request) == CreditClass::kWrite &&
       (oldest_sequence == 0 || request.sequence < oldest_sequence))
     load.RecordOldestWriteReply(GetTimeAccount(reply), current_time);
-  // A server may answer without disk I/O, so only a later mark is progress. It answers snapshot queries from
-  // memory, with a mark that other replicas may have raised long ago.
-  if (!reply.mark.IsLaterThan(progress_mark_) || request.type == FrameType::kSetSnapshot ||
-      request.type == FrameType::kGetChanges)
+  // A server may answer without disk I/O, so only a later mark is progress. The reply to any other request
+  // can carry a mark that other replicas have raised long ago.
+  if (!reply.mark.IsLaterThan(progress_mark_) || !(request.IsWrite() || request.type == FrameType::kStoreRecord))
     return;
   progress_mark_ = reply.mark;
   replica_.health.RecordWriteProgress(current_time, write_wait_start_);

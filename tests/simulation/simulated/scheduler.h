@@ -103,6 +103,9 @@ class SimulatedLoop final : public EventLoop {
   Duration GetPeakSendDelay() const override { return peak_send_delay_; }
   // Sets what the loop reports. Sending is never delayed.
   void SetPeakSendDelay(Duration delay) { peak_send_delay_ = delay; }
+  Duration GetBacklogDuration() const override { return backlog_duration_; }
+  // Sets what the loop reports.
+  void SetBacklogDuration(Duration duration) { backlog_duration_ = duration; }
 
   // Runs `task` as an I/O completion: before the timers and posted tasks that are due at the same time.
   void ScheduleIo(Duration delay, Task task);
@@ -142,6 +145,7 @@ class SimulatedLoop final : public EventLoop {
   MonotonicTime iteration_time_;
   MonotonicTime busy_end_time_;
   Duration peak_send_delay_{};
+  Duration backlog_duration_{};
   bool is_paused_ = false;
   bool has_crashed_ = false;
   std::vector<Scheduler::EventId> deferred_event_ids_;

@@ -32,6 +32,30 @@ TEST(CopyWindowTest, ShrinksWhileCopiesAreSlow) {
 }
 
 // A move from server0 to server2, on disks that take 2 ms per operation and have no background limit.
+class HostBacklogTest : public Scenario {
+ protected:
+  HostBacklogTest() : Scenario({.disk = {.min_latency = 5ms, .max_latency = 5ms}}) {}
+
+  // Returns the bytes that a resync of scattered blocks copies in 100 ms, and then lets it end.
+  uint64_t MeasureCopiedBytes(Duration backlog_duration) {
+    host0_.loop().SetBacklogDuration(backlog_duration);
+    EjectServer1();
+    for (uint64_t index = 0; index < 200; ++index) Write({2 * index * kBlockSize, kBlockSize});
+    server1_.ClearFaults();
+    const auto get_copied_bytes = [this] { return GetStatus().mirror_counters().resync_copied_bytes(); };
+    EXPECT_TRUE(world_.WaitUntil([&] { return get_copied_bytes() > 0; }));
+    const uint64_t start_byte_count = get_copied_bytes();
+    world_.RunFor(100ms);
+    const uint64_t byte_count = get_copied_bytes() - start_byte_count;
+    ExpectEqualReplicas();
+    return byte_count;
+  }
+};
+
+TEST_F(HostBacklogTest, ShortBacklogDelaysNoCopy) { EXPECT_GT(MeasureCopiedBytes(50ms), 50 * kBlockSize); }
+
+TEST_F(HostBacklogTest, LongBacklogAllowsOneCopyAtATime) { EXPECT_LE(MeasureCopiedBytes(1s), 20 * kBlockSize); }
+
 class UnlimitedMoveTest : public Scenario {
  protected:
   static constexpr uint64_t kDataSize = 128 * kMiB;

@@ -37,6 +37,20 @@ TEST(EventLoopTest, ReportsHowLateAnIterationSentItsOutput) {
   EXPECT_GE(loop->GetPeakSendDelay(), 30ms);
 }
 
+TEST(EventLoopTest, BacklogLastsWhileEveryIterationLeavesARemainder) {
+  TestLoop loop;
+  std::vector<Duration> durations;
+  for (const bool has_remainder : {true, true, false, false}) {
+    std::this_thread::sleep_for(5ms);
+    loop->Post([&] {
+      durations.push_back(loop->GetBacklogDuration());
+      if (has_remainder) loop->SkipBatchInterval();
+    });
+    loop.RunIteration();
+  }
+  EXPECT_THAT(durations, ElementsAre(0s, testing::Ge(5ms), testing::Ge(10ms), 0s));
+}
+
 TEST(EventLoopTest, RunsInputThenPostedTasksThenTimersThenFlushes) {
   TestLoop loop;
   std::vector<std::string> events;
