@@ -68,6 +68,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Four rules for ejection](ejection-rules.md)
 - [One model of a device, and one fair queue](device-model.md)
 - [The base latency under pauses and after an overload](base-latency.md)
+- [A resync on a host without CPU time](host-cpu-resync.md)
 - [Repairing damaged data](damage-repair.md)
 - [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)

@@ -41,3 +41,15 @@ With the choice, the burst grid passed 280 of 280 cases and the overload matrix 
 - **"A starved server reports its lag."** It sends nothing at all, so silence has to count too.
 - **"On and off is enough."** One reply opened the gate, and the guest's whole queue came through it.
 - **"The constants are the rest."** Seeds 2 and 3 fail with all of them. There, one server keeps up for some volumes while the other starves. Those volumes were never bounded, and had up to 3,200 requests outstanding.
+
+## A bound beside one backlogged replica
+
+After the new device model, `work-cpu` completed 790-828 IOPS in five seeds, of a capacity of 1,140. So the collapse of seeds 2 and 3 was gone, and so was the good result of seed 1.
+
+| The bound applies if any in-sync replica has a queue | Completed IOPS, five seeds |
+| --- | --- |
+| With the completions of 1 s | 827-924 |
+| With those of 1.5 s | 792-906 |
+
+With 1 s or 2 s, `thaw-overload` did not heal either. That is too little gain for a bound that can keep a write younger than the 1.3 s at which a slow replica is ejected, so it was not shipped.
+A tight bound would need the guest's own wait to count as a write's age.

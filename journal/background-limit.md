@@ -62,4 +62,5 @@ Two ways to close that were considered and not built. Keeping a failed write's r
 Passing retries through the limiter is exact, but guest reads and writes of the same blocks and the journal's checkpoint wait for them, so a recovered disk would stall its guests
 for background budget. [The guarantees](../docs/guarantees.md#background-traffic-after-write-errors) state the excess instead.
 
-`BackgroundLimiterTest.DISABLED_RetriesAfterWriteErrors` shows it with the attempts of one large write on a slow, failing disk. Three tests that counted only successful writes stayed within the limit, on one disk and on eight.
+`BackgroundLimiterTest.RetriesAfterWriteErrors` showed another excess: the attempts of one large write on a slow, failing disk, at 4 MiB/s. A retry of a background write now sends its first block,
+and the whole only if that succeeds. It delays nothing on a failing disk, and adds one round trip on a recovered one. A longer interval was not built, since guests' writes would wait for it. Three tests that counted only successful writes stayed within the limit, on one disk and on eight.

@@ -287,7 +287,8 @@ void ReplicaLink::RecordProgress(const FrameHeader& request, const FrameHeader& 
     load.RecordOldestWriteReply(GetTimeAccount(reply), current_time);
   // A server may answer without disk I/O, so only a later mark is progress. The reply to any other request
   // can carry a mark that other replicas have raised long ago.
-  if (!reply.mark.IsLaterThan(progress_mark_) || !(request.IsWrite() || request.type == FrameType::kStoreRecord))
+  if (!reply.mark.IsLaterThan(progress_mark_) ||
+      !(request.IsWrite() || request.type == FrameType::kStoreRecord))
     return;
   progress_mark_ = reply.mark;
   replica_.health.RecordWriteProgress(current_time, write_wait_start_);

@@ -54,7 +54,9 @@ class HostBacklogTest : public Scenario {
 
 TEST_F(HostBacklogTest, ShortBacklogDelaysNoCopy) { EXPECT_GT(MeasureCopiedBytes(50ms), 50 * kBlockSize); }
 
-TEST_F(HostBacklogTest, LongBacklogAllowsOneCopyAtATime) { EXPECT_LE(MeasureCopiedBytes(1s), 20 * kBlockSize); }
+TEST_F(HostBacklogTest, LongBacklogAllowsOneCopyAtATime) {
+  EXPECT_LE(MeasureCopiedBytes(1s), 20 * kBlockSize);
+}
 
 class UnlimitedMoveTest : public Scenario {
  protected:
