@@ -63,7 +63,7 @@ void RetryingDisk::RetryBackgroundWrite(Disk& disk, uint64_t offset, const Buffe
   disk.Write(offset, {data.front().Slice(0, kBlockSize)}, durability, kClass,
              [&disk, offset, data, durability, done = std::move(done)](absl::Status status) mutable {
                if (!status.ok()) return done(std::move(status));
-               disk.Write(offset, std::move(data), durability, kClass, std::move(done));
+               disk.Write(offset, data, durability, kClass, std::move(done));
              });
 }
 
