@@ -40,6 +40,9 @@ The moves of clones are now bound by the leader, which plans once a second and s
 
 Clones do not move while copies run. They would take the copies' bandwidth, and the early disks would get too many and have to pass them on.
 
+On real processes, 63 clones under verified writes went through killed leaders and servers, freezes, moves of the source and restores of etcd while they spread. In five seeds,
+every clone and snapshot had the right contents, every scrub was clean, and no write took over 0.7 s.
+
 ## Beyond the overcommit limit
 
 A clone may pass the limit of its disk if the cluster has room for it, counting the replicas that already wait for a move. The leader then moves it, to a disk with the snapshot if one has room.

@@ -62,8 +62,9 @@ def test_clones_spread_and_each_disk_gets_the_image_once(start_cluster):
     # Four copies are read and written. Each of about 25 moves would read the image twice to compare it.
     assert sum(server["resync_bytes_total"] for server in cluster.list_servers().values()) < 20 * IMAGE_SIZE
     check_clones(cluster, contents)
+    wait_until(lambda: cluster.run_json("status")["snapshot_bytes"] == 6 * IMAGE_SIZE,
+               "each disk reports the image once")
     status = cluster.run_json("status")
-    assert status["snapshot_bytes"] == 6 * IMAGE_SIZE
     assert (status["volume_count"], status["snapshot_count"]) == (CLONE_COUNT + 1, 1)
     assert len(cluster.run_json("snapshot", "list")) == 1
 

@@ -165,12 +165,14 @@ def test_volume_wait_follows_a_revert_that_another_has_replaced(cluster):
     check_content(cluster, contents["second"])
 
 
-def test_scrub_fails_for_a_snapshot_that_no_replica_can_read(start_cluster):
+def test_scrub_and_revert_fail_for_a_snapshot_that_no_replica_can_read(start_cluster):
     cluster = start_cluster(servers=2, disks_per_server=1, disk_size="256M")
     old_data = os.urandom(1 << 20)
     uri = create_written_volume(cluster, old_data)
     cluster.run("snapshot", "create", "first", "vol0", "--wait")
-    write_volume(uri, os.urandom(1 << 20))
+    data = os.urandom(1 << 20)
+    write_volume(uri, data)
+    cluster.run("snapshot", "create", "second", "vol0", "--wait")
     assert cluster.run_json("volume", "scrub", "vol0")["snapshots"]["read_bytes"] >= len(old_data)
     cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "stop", "server0", "server1")
@@ -182,8 +184,18 @@ def test_scrub_fails_for_a_snapshot_that_no_replica_can_read(start_cluster):
     with pytest.raises(CommandError, match="no replica can read .* of its snapshots"):
         cluster.run("volume", "scrub", "vol0")
     wait_for_check(cluster, "SNAPSHOT_DAMAGED")
+    for arguments in (("snapshot", "revert", "vol0@first", "--yes", "--wait"), ("volume", "wait", "vol0"),
+                      ("volume", "attach", "vol0", "--host", "host0")):
+        with pytest.raises(CommandError, match="is partly reverted"):
+            cluster.run(*arguments)
+    wait_for_check(cluster, "REVERT_FAILED")
+
+    cluster.run("snapshot", "revert", "vol0@second", "--yes", "--wait")
     cluster.run("snapshot", "delete", "vol0@first", "--yes")
-    wait_until(lambda: "SNAPSHOT_DAMAGED" not in list_check_codes(cluster), "the check has cleared")
+    check_content(cluster, data)
+    cluster.run("volume", "scrub", "vol0")
+    wait_until(lambda: not {"SNAPSHOT_DAMAGED", "REVERT_FAILED"} & set(list_check_codes(cluster)),
+               "the checks have cleared")
 
 
 def test_concurrent_snapshots_stay_within_the_overcommit_limit(start_cluster):
