@@ -32,6 +32,8 @@ def test_full_etcd_is_reported_until_the_runbook_clears_it(start_cluster):
     metrics = cluster.read_metrics("controller0")
     assert (metrics["sidewinder_cluster_health"], metrics["sidewinder_cluster_server_up"]) == (2, 2)
 
+    # etcd copies this value with each write to its page, which would soon exceed the small quota again.
+    run_etcdctl(cluster, "del", "filler")
     compact_history(cluster)
     run_etcdctl(cluster, "defrag")
     run_etcdctl(cluster, "alarm", "disarm")
