@@ -25,6 +25,8 @@ The window then fell to its minimum, where no drain can lower the load enough fo
 | A silence between operations that started together is no base latency | The deleted test passes with its old values. |
 | A drain needs a queue at the head, and not only a long mean | One seed of that case fell from 2.0 to 1.6 s. Another still waits 1.99 s. |
 
+The burst grid then passed 280 of 280. The disk cases of the matrix missed 3 of 144. Their 12 hardest missed 6 times in three seeds, and 5 times before.
+
 The real test did not fail in those 72 runs, so they show only a shift. On cores that were overloaded as well, it had waited over 2 s in 7 of 48 runs, and those traces gave the diagnosis.
 The simulator never waited over 1 s with pauses of 70 ms, nor with irregular ones. Regular pauses of about 100 ms in a certain phase reproduce the low base.
 

@@ -26,6 +26,7 @@ Three restarts each, on four cores of a busy machine, with 1,000 requests per se
 | Before, first series | 1.36-1.65 | 2.0-2.4; 1.8-2.1 | 0 |
 | With the key | 0.63-0.77 | 0.9; 0.7-0.8 | 0 |
 | Before, directly after that | 1.03-1.50 | 1.5-2.2; 1.4-2.0 | 1 |
+| With the key, while a full test run shared the cores | 1.12-1.54 | | 0 |
 
 With the whole cluster on one core, the same guests waited 3.5-4.0 s, and nothing was ejected. The rest is spread over the host, the servers and the control plane, of which the last has a fifth.
 `test_restart_with_many_volumes_on_one_core_meets_the_wait_limit`, whose guests are idle, has now passed. It depends on the core's speed, which varied by a factor of 1.7 here, so it stays an expected failure.
