@@ -74,3 +74,18 @@ In quorum mode, all but one suffice: without those and etcd, the owner answers n
 | Moves | A joining replica does not count as one of the two confirmations (`JoiningReplicaCountsAsInSync`), but a read waits for it while only one is in sync. |
 | Standbys | A forwarded read goes through the owner's mirror, and so is confirmed. A handover is a clean grant. |
 | Snapshots | A cut is confirmed only after every earlier write is acknowledged, and the controller accepts it only from the current generation. |
+
+## Finds of an independent model tester
+
+No record showed a wrong read. Two runs showed that an ejection which never takes effect could still bind a volume to the wrong server. The model misses both: it checks that a takeover can skip any one server of etcd's set, not how that set came about.
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| A rack can send but not receive. Each takeover of a written two-replica volume waited for the server in that rack. | The host ejects the outside replica after 1 s, and its connection to the controller still delivers the report. Only the reply is lost. | The host needs an answer from a controller first. It asks when it prepares the ejection, so that the round trip overlaps the wait. |
+| A host is cut off with a server, that server dies, and the host returns. No replica was in sync, although the other one had every acknowledged write. | The host retried its report until it succeeded. | It reports only while the survivor is open, and the controller ignores such a record in a detach. |
+
+Both fixes only delay or drop a report, which the model allows at any time. Not built: letting that host withdraw its ejection, so that it needs no new attach. A report with a lost reply may have reached etcd, so that needs a rule in the model.
+
+The audit's clients could not have seen a stale read of a former owner: its blocked writes filled their 16 queue slots before the successor wrote. Quorum volumes now get reads outside that queue.
+
+`server declare-lost` called a quorum volume with a dead host uncertain. It now uses the condition of a skip, unless the owner runs and waits, since that attach may need the permission. The second find surfaced there: the first version said that no data was at risk, and the returning host then left the volume without a replica.

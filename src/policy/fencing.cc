@@ -18,6 +18,13 @@ bool IsQuorumEffective(const pb::VolumeRecord& volume) {
                         : HasQuorumMode(volume.membership(), volume.generation());
 }
 
+bool CanAttachSkipReplica(const pb::VolumeRecord& volume, ReplicaId replica_id, const Topology& topology) {
+  const pb::MembershipRecord& record = volume.membership();
+  return HasQuorumMode(record, volume.generation()) && topology.IsVerified(volume) &&
+         !topology.cluster.has_unconfirmed_restart() && record.in_sync_replica_ids_size() > 1 &&
+         IsInSync(record, replica_id);
+}
+
 absl::Status CheckServersSupportQuorum(const pb::VolumeLayout& layout, const Topology& topology) {
   if (!layout.is_quorum_requested()) return absl::OkStatus();
   for (const pb::ReplicaLocation& replica : layout.replicas()) {

@@ -278,6 +278,11 @@ absl::Status StoreDetachReport(pb::VolumeRecord& volume, const std::string& host
   if (!RevokeIncompleteVerification(volume, record).ok() ||
       std::ranges::any_of(record.in_sync_replica_ids(), std::bind_front(RejoinsAfterLoss, std::cref(volume))))
     return absl::OkStatus();
+  // This ejection never took effect. Without the clean flag, the next attach can use either replica.
+  if (HasQuorumMode(volume.membership(), volume.generation()) && record.in_sync_replica_ids_size() == 1 &&
+      volume.membership().in_sync_replica_ids_size() > 1 &&
+      GetVersion(record) > GetVersion(volume.membership()))
+    return absl::OkStatus();
   // A restore has removed an uncommitted rejoin from etcd. The next attach finds it on the replicas, and
   // waits for its members.
   if (const pb::MembershipRecord rejoin = volume.highest_found_record();

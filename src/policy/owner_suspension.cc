@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/status_macros.h"
+#include "policy/fencing.h"
 #include "policy/ownership.h"
 #include "protocol/messages.h"
 
@@ -47,9 +48,7 @@ bool IsReplicaSkippable(const pb::VolumeRecord& volume, ReplicaId replica_id, co
     return peer_id != replica_id && peer != nullptr && IsReplicaAbandoned(volume, *peer, topology);
   };
   const IdList& member_ids = volume.membership().in_sync_replica_ids();
-  return HasQuorumMode(volume.membership(), volume.generation()) && IsOwnerDown(volume, topology) &&
-         topology.IsVerified(volume) && !topology.cluster.has_unconfirmed_restart() &&
-         member_ids.size() > 1 && IsInSync(volume.membership(), replica_id) &&
+  return CanAttachSkipReplica(volume, replica_id, topology) && IsOwnerDown(volume, topology) &&
          std::ranges::count_if(member_ids, is_abandoned_peer) == member_ids.size() - 1;
 }
 

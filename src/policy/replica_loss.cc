@@ -1,5 +1,6 @@
 #include "policy/replica_loss.h"
 
+#include "policy/fencing.h"
 #include "policy/layout_changes.h"
 #include "policy/redundancy.h"
 #include "policy/server_record.h"
@@ -7,6 +8,25 @@
 #include "protocol/messages.h"
 
 namespace sidewinder {
+namespace {
+
+// True if the next attach needs no permission to do without `replica_ids`. A running owner that does not know
+// its set may be waiting for that permission.
+bool IsLossSkippable(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
+                     const IdList& replica_ids) {
+  if (topology.IsHostUp(volume.owner_host())) return false;
+  const auto is_reliable_survivor = [&](const ReplicaAssessment& replica) {
+    return !ContainsId(replica_ids, replica.location->replica_id()) && IsReplicaReliable(replica, topology);
+  };
+  const auto can_skip = [&](ReplicaId replica_id) {
+    return CanAttachSkipReplica(volume, replica_id, topology);
+  };
+  return std::ranges::any_of(replica_ids, can_skip) &&
+         std::ranges::count_if(health.replicas, is_reliable_survivor) ==
+             volume.membership().in_sync_replica_ids_size() - 1;
+}
+
+}  // namespace
 
 LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& health,
                            const Topology& topology, const IdList& replica_ids) {
@@ -25,7 +45,8 @@ LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& h
     has_reliable_survivor |= IsReplicaReliable(replica, topology);
   }
   if (!has_survivor) return LossRisk::kLost;
-  if (loses_member && !health.is_in_sync_set_known) return LossRisk::kUncertain;
+  if (loses_member && !health.is_in_sync_set_known && !IsLossSkippable(volume, health, topology, replica_ids))
+    return LossRisk::kUncertain;
   // A sector that no in-sync replica can read may be intact on a stale one, or behind a temporary error.
   const bool may_differ = health.has_damage || (loses_member && HasMismatch(volume));
   const bool loses_snapshot = HoldsLastSnapshotCopy(

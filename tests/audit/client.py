@@ -27,6 +27,7 @@ STAMPS_PER_SECTOR = SECTOR_SIZE // STAMP.size
 QUEUE_DEPTH = 16
 HOT_SECTOR_COUNT = 640
 SCAN_SECTOR_COUNT = 512
+EXTRA_READ_INTERVAL = 0.05
 
 
 def encode_sector(volume, sector, write_id):
@@ -53,9 +54,13 @@ def decode_runs(volume, first_sector, data):
 
 
 class RecordingClient:
-    """`clock_error` is the delay after each connect; it orders requests of hosts whose clocks differ."""
+    """`clock_error` is the delay after each connect; it orders requests of hosts whose clocks differ.
 
-    def __init__(self, record_directory, volume, host, socket_path, iops, clock_error, seed):
+    With `has_extra_reads`, it keeps sending reads while blocked requests fill its queue.
+    """
+
+    def __init__(self, record_directory, volume, host, socket_path, iops, clock_error, seed,
+                 has_extra_reads=False):
         client_id = secrets.randbits(30) + 1
         self._record = RecordWriter(record_directory / f"requests.{volume}.{host}.{client_id}.jsonl")
         self._request_ids = itertools.count(client_id << 32)
@@ -67,6 +72,7 @@ class RecordingClient:
         self._is_failing_writes = False
         self._connected, self._terminated = asyncio.Event(), asyncio.Event()
         self._queue_depth = QUEUE_DEPTH
+        self._has_extra_reads = has_extra_reads
 
     async def run_until_terminated(self):
         """Sends requests until SIGTERM. If connected, then reads the whole volume."""
@@ -75,6 +81,8 @@ class RecordingClient:
             tasks = [group.create_task(coroutine) for coroutine in (
                 self._maintain_connection(), self._record_scheduler_stalls(),
                 *(self._send_random_requests() for _ in range(self._queue_depth)))]
+            if self._has_extra_reads:
+                tasks.append(group.create_task(self._send_extra_reads()))
             await self._terminated.wait()
             if self._connected.is_set():
                 await asyncio.wait_for(self._read_whole_volume(), 120)
@@ -145,6 +153,17 @@ class RecordingClient:
             limit = HOT_SECTOR_COUNT if is_hot else self._connection.size // SECTOR_SIZE
             sector = self._random.randrange(0, limit - count + 1, self._random.choice([1, 8, 8]))
             await self._send_until_answered(operation, sector, count, due)
+
+    async def _send_extra_reads(self):
+        """Reads hot blocks without waiting for replies. The interval grows with the outstanding reads."""
+        reads = set()
+        async with asyncio.TaskGroup() as group:
+            while await self._connected.wait():
+                sector = self._random.randrange(0, HOT_SECTOR_COUNT, 8)
+                read = group.create_task(self._send_until_answered("read", sector, 8, time.time()))
+                reads.add(read)
+                read.add_done_callback(reads.discard)
+                await asyncio.sleep(EXTRA_READ_INTERVAL * len(reads))
 
     async def _send_until_answered(self, operation, sector, count, due):
         """Repeats the request after a reconnect, as QEMU does. The wait counts from `due`.

@@ -149,6 +149,7 @@ class FenceFaultDriver(RecoveryFaultDriver):
         with contextlib.ExitStack() as survivor_outage:
             with self._interrupt_nodes(stale, kinds=["kill"]):
                 self._sleep_randomly()
+                survivor_outage.enter_context(self._record_fault("unverified"))
                 survivor_outage.enter_context(self._interrupt_nodes(*survivors, kinds=["kill"]))
                 others = sorted({*self._servers, *self._hosts, *self._control_nodes} - {stale, *survivors})
                 with self._interrupt_nodes(*others, kinds=["kill"]):

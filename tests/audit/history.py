@@ -80,7 +80,7 @@ class VolumeHistory:
         """Returns the servers with a healthy in-sync replica from which `host` has to serve at `time`.
 
         An attach without a clean detach or a state file needs the control plane and every in-sync replica.
-        In quorum mode, a single replica needs the control plane too.
+        In quorum mode, a single replica needs the control plane too, and after a restore of etcd its peers.
         """
         samples = self.list_enclosing_samples(time, time)
         impaired = self.list_impaired_nodes(host, time, time)
@@ -97,7 +97,10 @@ class VolumeHistory:
         healthy = servers.intersection(*(get_in_sync_replicas(sample).values() for sample in samples))
         healthy -= impaired
         may_be_quorum = any("quorum" in (sample.fencing, sample.effective_fencing) for sample in samples)
-        return set() if may_be_quorum and lacks_control_plane and len(healthy) < 2 else healthy
+        is_unverified = any(fault.kind == "unverified"
+                            for fault in self.list_faults(time - CONTROL_STARTUP_SECONDS, time))
+        needs_peer = may_be_quorum and (lacks_control_plane or is_unverified)
+        return set() if needs_peer and len(healthy) < 2 else healthy
 
     def get_stall_seconds(self, host, start, end):
         """Returns for how long the client on `host` was not scheduled between `start` and `end`."""

@@ -13,6 +13,7 @@ from .damage_faults import DamageFaultDriver
 from .fence_faults import FenceFaultDriver
 from .observer import observe_cluster, record_final_state
 from .overload_faults import OverloadFaultDriver
+from .quorum_faults import QuorumFaultDriver
 from .redundancy_faults import RedundancyFaultDriver
 from .repair_faults import RepairFaultDriver
 from .snapshot_operator import operate_snapshots
@@ -26,8 +27,8 @@ CLUSTER_OPTIONS = ["--hosts", 2, "--disk-size", "512M", "--enable-partitions", "
 SERVERS_PER_RACK = 2
 
 
-class CompleteFaultDriver(DamageFaultDriver, FenceFaultDriver, OverloadFaultDriver, RedundancyFaultDriver,
-                          RepairFaultDriver, UpgradeFaultDriver):
+class CompleteFaultDriver(DamageFaultDriver, FenceFaultDriver, OverloadFaultDriver, QuorumFaultDriver,
+                          RedundancyFaultDriver, RepairFaultDriver, UpgradeFaultDriver):
     """Has every scenario for a local cluster."""
 
 
@@ -38,7 +39,7 @@ def run_clients(volumes, socket_directories, record_directory, iops, clock_error
     """
     return run_client_processes(RecordingClient, [
         (record_directory, volume["name"], host, directory / f"{volume['volume_id']}.nbd", iops / rank,
-         clock_error, seed)
+         clock_error, seed, volume["fencing"] == "quorum")
         for host, directory in socket_directories.items() for rank, volume in enumerate(volumes, 1)])
 
 

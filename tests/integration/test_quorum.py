@@ -47,6 +47,18 @@ def test_takeover_skips_an_isolated_server_and_its_host_answers_nothing(start_cl
     assert cluster.run_json("volume", "scrub", "vol0")["mismatch_bytes"] == 0
 
 
+def test_takeover_serves_if_the_isolated_rack_can_still_send(start_cluster):
+    cluster = start_cluster(disks_per_server=1, hosts=2, enable_partitions=True)
+    uri = create_written_volume(cluster, "vol0", ["server0", "server1"], "--fencing", "quorum")
+    with connect_nbd(uri) as old_client:
+        cluster.run("cluster", "partition", "controller0,host1,server1,server2", "host0,server0", "--one-way")
+        assert not wait_for_request(old_client, old_client.aio_pwrite(NEW_DATA, 1 << 20), 3)
+        volume = cluster.run_json("volume", "attach", "vol0", "--host", "host1", "--takeover")
+        with connect_nbd(volume["nbd_uri"]) as client:
+            assert client.pread(4096, 0) == OLD_DATA
+        cluster.run("cluster", "kill", "host0")
+
+
 @pytest.mark.parametrize("trusts_etcd", [False, True])
 def test_site_power_loss_with_a_dead_server_needs_at_most_one_command(start_cluster, start_load, trusts_etcd):
     cluster = start_cluster(disks_per_server=1, hosts=2, enable_power_loss=True,
@@ -86,6 +98,24 @@ def test_volume_of_a_dead_host_can_lose_one_server_and_is_repaired(start_cluster
     wait_until(lambda: cluster.get_volume("vol0")["state"] != "stalled", "host0 serves again")
     with connect_nbd(uri, timeout=30) as client:
         assert client.pread(4096, 0) == OLD_DATA
+
+
+def test_loss_of_an_isolated_server_risks_no_data_although_its_host_returns(start_cluster):
+    cluster = start_cluster(disks_per_server=1, hosts=2, enable_partitions=True)
+    uri = create_written_volume(cluster, "vol0", ["server0", "server1"], "--fencing", "quorum")
+    with connect_nbd(uri) as old_client:
+        cluster.run("cluster", "partition", "host0,server0", "controller0,host1,server1,server2")
+        assert not wait_for_request(old_client, old_client.aio_pwrite(NEW_DATA, 1 << 20), 3)
+        cluster.run("cluster", "kill", "server0")
+        wait_until(lambda: "is down" in cluster.get_volume("vol0")["wait_reason"], "host0 is down", 60)
+        assert "No data is at risk" in cluster.run("server", "declare-lost", "server0").stdout
+        cluster.run("cluster", "heal")
+        wait_until(lambda: "in-sync replica: server0" in cluster.get_volume("vol0")["wait_reason"],
+                   "host0 waits for server0")
+        volume = cluster.run_json("volume", "attach", "vol0", "--host", "host1", "--takeover")
+    with connect_nbd(volume["nbd_uri"], timeout=30) as client:
+        assert client.pread(4096, 0) == OLD_DATA
+    wait_until(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync", "vol0 is repaired")
 
 
 def test_mode_changes_under_load_and_invalid_modes_change_nothing(start_cluster, start_load):

@@ -106,7 +106,7 @@ pb::MembershipRecord Membership::AddMode(pb::MembershipRecord record) const {
 void Membership::AddToStatus(MirrorStatus& status) const {
   status.ejection_count = ejection_count_;
   if (!context_.attach.is_serving() || !report_call_.HasFailed() || !is_awaiting_etcd_ ||
-      context_.replicas.GetRequiredMask() == context_.replicas.GetInSyncMask())
+      context_.replicas.GetRequiredMask() == context_.replicas.GetInSyncMask() || !HasUsableMember())
     return;
   status.state = VolumeState::kStalled;
   status.wait_reason =
@@ -170,6 +170,8 @@ void Membership::PrepareReduction(ReplicaMask mask, RecordKind record_kind) {
   const MonotonicTime failure_time = continues_failure ? proposal_->first_failure_time : MonotonicTime::max();
   Propose(ProposalKind::kReduction, mask, record_kind);
   proposal_->first_failure_time = failure_time;
+  needs_controller_reply_ =
+      context_.attach.is_serving() && context_.attach.is_quorum_mode() && std::has_single_bit(mask);
 }
 
 void Membership::FinalizeReduction() {
@@ -316,6 +318,7 @@ void Membership::Advance() {
     context_.clock.WakeNow();
   }
   if (context_.attach.is_serving() && !proposal_) ProposeIdleChange();
+  if (needs_controller_reply_ && (HasReduction() || is_awaiting_etcd_)) ProbeController();
   if (unreported_record_) {
     ReportToEtcd();
     if (IsProposed(ProposalKind::kRejoin) || IsProposed(ProposalKind::kDisableQuorum)) return;
@@ -397,7 +400,22 @@ void Membership::SendRecord(Replica& replica) {
   });
 }
 
+bool Membership::HasUsableMember() const {
+  return (context_.replicas.GetInSyncMask() & context_.replicas.GetMask(&Replica::IsUsable)) != 0;
+}
+
+// It shares `report_call_`, so no report is sent until it has succeeded.
+void Membership::ProbeController() {
+  if (!report_call_.IsDue()) return;
+  context_.environment.control_plane.FetchRecord(
+      context_.attach.fence().generation(),
+      report_call_.StartAttempt([this](const auto&) { needs_controller_reply_ = false; }));
+}
+
 void Membership::ReportToEtcd() {
+  // Until etcd stores the record, the ejected replica has every acknowledged write. So the next attach can
+  // still use it if the survivor never returns.
+  if (is_awaiting_etcd_ && context_.attach.is_serving() && !HasUsableMember()) return;
   if (!report_call_.IsDue()) return;
   unreported_record_->set_verification_id(context_.layout().verification_id());
   context_.environment.control_plane.ReportRecord(

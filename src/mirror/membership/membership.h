@@ -150,6 +150,8 @@ class Membership {
   bool HaveSourcesFailedRejoin() const;
   void CommitRejoin();
   void ExcludeLeavingReplicas();
+  bool HasUsableMember() const;
+  void ProbeController();
   void ReportToEtcd();
 
   MirrorContext& context_;
@@ -169,6 +171,9 @@ class Membership {
   bool has_stored_record_ = false;
   bool has_reported_record_ = false;
   bool is_awaiting_etcd_ = false;
+  // No controller has answered since a reduction to one member was prepared in quorum mode. If this host's
+  // rack can send but not receive, a report would leave a takeover only the replica in that rack.
+  bool needs_controller_reply_ = false;
   bool is_disabling_quorum_ =
       false;  // Until the next commit, etcd may hold a higher record without the mode.
   std::optional<pb::MembershipRecord> unreported_record_;

@@ -43,7 +43,7 @@ class ControlPlane {
                              ResultCallback<pb::Grant> callback) = 0;
   // What servers require of this host: the latest Grant::signed_grant. Needs no controller.
   virtual std::string GetSignedGrant() const { return ""; }
-  // A linearizable read for an owner that is opening. PermissionDenied also if `generation` has detached.
+  // A linearizable read for an owner. PermissionDenied also if `generation` has detached.
   // The record lacks quorum_generation while the controller cannot rule out that etcd's data is an old copy.
   virtual void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) = 0;
   // Succeeds if etcd now holds `record`. Fails with FailedPrecondition if it holds a higher version of the

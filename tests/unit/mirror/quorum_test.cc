@@ -72,6 +72,34 @@ TEST_P(QuorumTest, IsolatedOwnerAnswersNothingAfterTakeover) {
   for (const Request& request : requests) EXPECT_NE(request->status, absl::OkStatus());
 }
 
+TEST_P(QuorumTest, OwnerThatOnlySendsLeavesTheTakeoverItsReplicas) {
+  Write();
+  SimulatedAttachment& old_owner = *world_.FindOwner(kVolumeId);
+  SetOwnerIsolated(true);
+  world_.SetBlocked(host0_, world_.controller(), false);
+  const Request write = guest_.SubmitRequest(old_owner, GuestRequest::Kind::kWrite, {kMiB, kBlockSize});
+  EXPECT_TRUE(KeepsWaiting(write, 10s));
+  ASSERT_EQ(GetVolume().membership().in_sync_replica_ids_size(), GetParam());
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_LT(Write(), 2s);
+  SetOwnerIsolated(false);
+  ExpectEqualReplicas();
+}
+
+TEST_P(QuorumTest, OwnerDoesNotReportASurvivorThatHasStopped) {
+  Write();
+  SimulatedAttachment& old_owner = *world_.FindOwner(kVolumeId);
+  SetOwnerIsolated(true);
+  EXPECT_TRUE(
+      KeepsWaiting(guest_.SubmitRequest(old_owner, GuestRequest::Kind::kWrite, {kMiB, kBlockSize}), 10s));
+  server0_.Crash();
+  SetOwnerIsolated(false);
+  world_.RunFor(10s);
+  ASSERT_EQ(GetVolume().membership().in_sync_replica_ids_size(), GetParam());
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_LT(Read(), 2s);
+}
+
 TEST_P(QuorumTest, RestartedOwnerAnswersNothingAfterTakeover) {
   Write();
   SetOwnerIsolated(true);

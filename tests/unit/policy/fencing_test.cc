@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "policy/replica_labels.h"
+#include "policy/replica_loss.h"
 #include "protocol/messages.h"
 #include "tests/unit/policy/test_fleet.h"
 
@@ -47,6 +48,15 @@ TEST_F(FencingTest, ReportNeedsTheCurrentVerification) {
   EXPECT_TRUE(IsQuorumEffective(volume_));
 }
 
+TEST_F(FencingTest, DetachStoresNoEjectionThatNeverTookEffect) {
+  volume_.mutable_layout()->set_is_quorum_requested(true);
+  TakeOver("host0");
+  EXPECT_TRUE(StoreDetachReport(volume_, "host0", MakeMembership(volume_.generation(), 2, {1})).ok());
+  EXPECT_FALSE(volume_.clean());
+  EXPECT_EQ(volume_.membership().in_sync_replica_ids_size(), 2);
+  EXPECT_TRUE(TakeOver("host1"));
+}
+
 TEST_F(FencingTest, LabelHoldsTheModeBesideTheReplicaCount) {
   volume_.mutable_layout()->set_is_quorum_requested(true);
   for (const int replica_count : {2, 3}) {
@@ -55,6 +65,59 @@ TEST_F(FencingTest, LabelHoldsTheModeBesideTheReplicaCount) {
     EXPECT_NE(label.retiring_mask() & kQuorumRequestedBit, 0);
     EXPECT_EQ(GetLabelReplicaCount(label), replica_count);
   }
+}
+
+class QuorumLossTest : public FencingTest {
+ protected:
+  // The volume has three replicas, and its owner is down.
+  QuorumLossTest() {
+    pb::VolumeLayout layout = volume_.layout();
+    layout.set_is_quorum_requested(true);
+    *layout.add_replicas() = MakeTestLocation(3, 2);
+    volume_ = MakeVolumeRecord(layout, kTestTime);
+    TakeOver("host1");
+    fleet_.topology.server_presence_counts.erase("server0");
+  }
+
+  LossRisk AssessLoss() const {
+    IdList replica_ids;
+    replica_ids.Add(1);
+    const VolumeHealth health = AssessQueriedVolume(volume_, fleet_.topology, nullptr);
+    return AssessReplicaLoss(volume_, health, fleet_.topology, replica_ids);
+  }
+
+  FleetSnapshot fleet_ = MakeTestFleet(3);
+};
+
+TEST_F(QuorumLossTest, OneReplicaIsNoRisk) {
+  EXPECT_EQ(AssessLoss(), LossRisk::kNone);
+  volume_.mutable_membership()->mutable_in_sync_replica_ids()->Truncate(2);
+  EXPECT_EQ(AssessLoss(), LossRisk::kNone);
+  volume_.mutable_membership()->mutable_in_sync_replica_ids()->Truncate(1);
+  EXPECT_EQ(AssessLoss(), LossRisk::kLost);
+}
+
+TEST_F(QuorumLossTest, SecondReplicaIsUncertain) {
+  volume_.mutable_layout()->add_lost_replica_ids(2);
+  EXPECT_EQ(AssessLoss(), LossRisk::kUncertain);
+  volume_.mutable_layout()->clear_lost_replica_ids();
+  fleet_.topology.server_presence_counts.erase("server1");
+  EXPECT_EQ(AssessLoss(), LossRisk::kUncertain);
+}
+
+TEST_F(QuorumLossTest, UnconfirmedEtcdIsUncertain) {
+  fleet_.topology.cluster.mutable_unconfirmed_restart();
+  EXPECT_EQ(AssessLoss(), LossRisk::kUncertain);
+}
+
+TEST_F(QuorumLossTest, ModeThatIsOnlyRequestedIsUncertain) {
+  TakeOver("host2", /*supports_quorum=*/false);
+  EXPECT_EQ(AssessLoss(), LossRisk::kUncertain);
+}
+
+TEST_F(QuorumLossTest, OwnerThatRunsAndDoesNotServeIsUncertain) {
+  TakeOver("host0");
+  EXPECT_EQ(AssessLoss(), LossRisk::kUncertain);
 }
 
 TEST(FencingModeTest, OnlyTwoNamesAreValid) {
