@@ -46,6 +46,8 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Snapshot layers in the store](snapshot-layers.md)
 - [Cutting, backfilling and reverting snapshots](snapshot-cuts.md)
 - [Snapshot records in the controller](snapshot-records.md)
+- [Exporting snapshots and their changes](snapshot-exports.md)
+- [Snapshots of several volumes](snapshot-groups.md)
 - [Auditing the contents of snapshots](snapshot-audit.md)
 - [Spreading clones](clone-spreading.md)
 - [Granularity of the write intent](intent-granularity.md)

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "attachment/status_encoding.h"
+#include "base/join_callbacks.h"
+#include "protocol/export_volume.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -204,6 +206,7 @@ void Attachment::AdvanceMirrorPhase() {
                                                    (IsOwner() && router_.IsReportingResume()));
   if (mirror_phase_ == MirrorPhase::kDetached) {
     counters_.mirror += mirror_->GetStatus().counters;
+    tracker_->ReleaseCompletions();
     tracker_->FailAbortedRequests();
     tracker_.reset();
     mirror_.reset();
@@ -360,6 +363,18 @@ void Attachment::CreateSnapshot(const pb::CreateSnapshotRequest& request,
   mirror_->CreateSnapshot(description, std::move(callback));
 }
 
+absl::Status Attachment::CheckImmediateCut() const {
+  return IsOwner() ? mirror_->CheckImmediateCut() : absl::AbortedError(CheckOwnership().message());
+}
+
+absl::Status Attachment::StartTentativeCut(const pb::SnapshotDescription& description, Duration hold_timeout,
+                                           ResultCallback<pb::CreateSnapshotReply> callback) {
+  if (absl::Status status = CheckImmediateCut(); !status.ok()) return status;
+  tracker_->HoldCompletions(hold_timeout);
+  mirror_->StartTentativeCut(description, std::move(callback));
+  return absl::OkStatus();
+}
+
 void Attachment::RevertToSnapshot(const pb::RevertAttachmentRequest& request,
                                   ResultCallback<pb::RevertAttachmentReply> callback) {
   if (absl::Status status = CheckOwnership(); !status.ok()) return callback(status);
@@ -374,6 +389,25 @@ void Attachment::RevertToSnapshot(const pb::RevertAttachmentRequest& request,
                             [callback = std::move(callback)](const absl::Status& status) mutable {
                               status.ok() ? callback(pb::RevertAttachmentReply()) : callback(status);
                             });
+}
+
+void Attachment::StoreExportChanges(const pb::StoreExportChangesRequest& request,
+                                    ResultCallback<pb::StoreExportChangesReply> callback) {
+  if (absl::Status status = CheckOwnership(); !status.ok()) return callback(status);
+  const pb::ExportSource& source = assignment().layout().export_source();
+  const absl::StatusOr<std::vector<ByteRange>> ranges = DecodeRanges(request.changed_ranges());
+  if (!ranges.ok() || source.base().empty() || request.offset() >= source.size_bytes() ||
+      request.offset() % kChangePageLength != 0 || GetExportVolumeSize(source) > router_.GetSize()) {
+    return callback(absl::InvalidArgumentError(
+        fmt::format("changed_ranges is invalid, or volume={} has no change page at offset={}", GetName(),
+                    request.offset())));
+  }
+  const ByteRange page = GetChangePage(source, request.offset());
+  tracker_->SelectClient(this);
+  tracker_->Write(LocateChangeBits(source, page).offset, EncodeChangeBits(page, *ranges),
+                  [callback = std::move(callback)](const absl::Status& status) mutable {
+                    status.ok() ? callback(pb::StoreExportChangesReply()) : callback(status);
+                  });
 }
 
 void Attachment::ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback) {

@@ -47,6 +47,19 @@ class Attachment final : private MigrationRouter::Owner {
                       ResultCallback<pb::CreateSnapshotReply> callback);
   void RevertToSnapshot(const pb::RevertAttachmentRequest& request,
                         ResultCallback<pb::RevertAttachmentReply> callback);
+  // These four are the steps of a snapshot of several volumes; see host/snapshot_group_cutter.h.
+  absl::Status CheckImmediateCut() const;
+  // Also holds the completions of all requests, at most for `hold_timeout`. Drops `callback` on an error.
+  absl::Status StartTentativeCut(const pb::SnapshotDescription& description, Duration hold_timeout,
+                                 ResultCallback<pb::CreateSnapshotReply> callback);
+  // Returns false if they were no longer held.
+  bool ReleaseCompletions() { return tracker_ && tracker_->ReleaseCompletions(); }
+  void DecideCut(uint64_t request_id, bool is_accepted) {
+    if (mirror_) mirror_->DecideCut(request_id, is_accepted);
+  }
+  // Serves HostService.StoreExportChanges.
+  void StoreExportChanges(const pb::StoreExportChangesRequest& request,
+                          ResultCallback<pb::StoreExportChangesReply> callback);
   // Reads for the migration peer. `range` is untrusted. An I/O error is DataLoss.
   void ServeForwardedRead(ByteRange range, ResultCallback<BufferList> callback);
   // The same for several `ranges`, whose data it returns in order.

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/block_device.h"
+#include "base/join_callbacks.h"
 
 namespace sidewinder {
 
@@ -21,20 +22,6 @@ std::deque<Request> ExtractClientRequests(std::deque<Request>& requests, BlockDe
   for (Request& request : std::exchange(requests, {}))
     (request.client == client ? extracted : requests).push_back(std::move(request));
   return extracted;
-}
-
-// Returns a copyable callback. Its call number `call_count` runs `callback` with the first error, if any.
-inline auto JoinCallbacks(size_t call_count, StatusCallback callback) {
-  struct State {
-    size_t remaining_count;
-    StatusCallback callback;
-    absl::Status status;
-  };
-  return [state = std::make_shared<State>(State{call_count, std::move(callback), {}})](
-             const absl::Status& status) {
-    state->status.Update(status);
-    if (--state->remaining_count == 0) state->callback(state->status);
-  };
 }
 
 // A request that has not been passed on yet. Call one of its methods once.

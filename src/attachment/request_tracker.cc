@@ -38,17 +38,37 @@ Callback RequestTracker::TrackRequest(RequestCounters* counters, uint64_t byte_c
                      decltype(Request::callback)(std::in_place_type<Callback>, std::move(callback))});
   loop_.RecordQueueDepth(requests_.size());
   return [this, index](auto result) {
-    Request request = requests_.Extract(index);
-    auto& callback = std::get<Callback>(request.callback);
-    const absl::Status& status = GetStatus(result);
-    if (!status.ok() && absl::IsAborted(status)) return aborted_callbacks_.push_back(std::move(callback));
-    const Duration latency = loop_.GetTime() - request.start_time;
-    loop_.RecordLatency(this, latency);
-    admission_window_.RecordCompletion(loop_.GetTime());
-    if (request.counters != nullptr)
-      request.counters->RecordRequest(request.byte_count, latency, status.ok());
-    callback(std::move(result));
+    if (!is_holding_) [[likely]]
+      return CompleteRequest<Callback>(index, std::move(result));
+    held_completions_.emplace_back([this, index, result = std::move(result)]() mutable {
+      CompleteRequest<Callback>(index, std::move(result));
+    });
   };
+}
+
+template <typename Callback, typename Result>
+void RequestTracker::CompleteRequest(size_t index, Result result) {
+  Request request = requests_.Extract(index);
+  auto& callback = std::get<Callback>(request.callback);
+  const absl::Status& status = GetStatus(result);
+  if (!status.ok() && absl::IsAborted(status)) return aborted_callbacks_.push_back(std::move(callback));
+  const Duration latency = loop_.GetTime() - request.start_time;
+  loop_.RecordLatency(this, latency);
+  admission_window_.RecordCompletion(loop_.GetTime());
+  if (request.counters != nullptr) request.counters->RecordRequest(request.byte_count, latency, status.ok());
+  callback(std::move(result));
+}
+
+void RequestTracker::HoldCompletions(Duration timeout) {
+  is_holding_ = true;
+  hold_timer_.Start(timeout, [this] { ReleaseCompletions(); });
+}
+
+bool RequestTracker::ReleaseCompletions() {
+  hold_timer_.Cancel();
+  const bool was_holding = std::exchange(is_holding_, false);
+  for (Task& complete : std::exchange(held_completions_, {})) complete();
+  return was_holding;
 }
 
 void RequestTracker::FailAbortedRequests() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
@@ -37,6 +38,15 @@ class BlockDevice {
   virtual void WriteZeroes(ByteRange range, StatusCallback callback) = 0;
   // Returns the sorted, disjoint parts of `range` that may hold non-zero data.
   virtual void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) = 0;
+
+  // These three are for the export of a snapshot. The first two never change.
+  virtual bool IsReadOnly() const { return false; }
+  // Returns the name of the snapshot to which GetChangedRanges refers, or an empty one.
+  virtual std::string_view GetChangeBase() const { return {}; }
+  // Returns the sorted, disjoint parts of `range` that may differ from that snapshot.
+  virtual void GetChangedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
+    callback(std::vector{range});
+  }
 
   // Identifies a connection while it has outstanding requests.
   using ClientId = const void*;

@@ -39,7 +39,8 @@ bool MatchesRecordFilters(const admin::ListVolumesRequest& request, const pb::Vo
   };
   const std::string& name = volume.layout().name();
   return name.starts_with(request.name_prefix()) &&
-         (!IsCopyVolume(volume) || request.name_prefix().starts_with(kCopyVolumePrefix)) &&
+         (!IsHiddenVolume(volume) || request.name_prefix().starts_with(kCopyVolumePrefix) ||
+          IsExportVolumeName(request.name_prefix())) &&
          name.find(request.name_substring()) != std::string::npos &&
          (MatchesFilter(request.host(), volume.owner_host()) || request.host() == GetSuspendedHost(volume)) &&
          (request.server().empty() || std::ranges::any_of(volume.layout().replicas(), matches_location));

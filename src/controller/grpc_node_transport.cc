@@ -32,8 +32,14 @@ grpc::Status InvokeMethod(const std::shared_ptr<grpc::Channel>& channel, grpc::C
       return call_stub(&pb::HostService::Stub::ScrubAttachment);
     case NodeMethod::kCreateSnapshot:
       return call_stub(&pb::HostService::Stub::CreateSnapshot);
+    case NodeMethod::kCreateSnapshotGroup:
+      return call_stub(&pb::HostService::Stub::CreateSnapshotGroup);
     case NodeMethod::kRevertAttachment:
       return call_stub(&pb::HostService::Stub::RevertAttachment);
+    case NodeMethod::kStoreExportChanges:
+      return call_stub(&pb::HostService::Stub::StoreExportChanges);
+    case NodeMethod::kCompareSnapshots:
+      return call_stub(&pb::ServerService::Stub::CompareSnapshots);
     case NodeMethod::kDeleteSnapshot:
       return call_stub(&pb::ServerService::Stub::DeleteSnapshot);
     case NodeMethod::kGetServerReport:

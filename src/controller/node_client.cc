@@ -158,6 +158,12 @@ absl::StatusOr<pb::CreateSnapshotReply> NodeClient::CreateSnapshot(const std::st
                                            timeout);
 }
 
+absl::StatusOr<pb::CreateSnapshotGroupReply> NodeClient::CreateSnapshotGroup(
+    const std::string& host, const pb::CreateSnapshotGroupRequest& request) {
+  return CallNode<pb::CreateSnapshotGroupReply>({host, Role::kHost}, NodeMethod::kCreateSnapshotGroup,
+                                                request, 2 * kCommandTimeout);
+}
+
 absl::Status NodeClient::RevertAttachment(const std::string& host, const pb::VolumeLayout& layout,
                                           Duration timeout) {
   pb::RevertAttachmentRequest request;
@@ -165,6 +171,13 @@ absl::Status NodeClient::RevertAttachment(const std::string& host, const pb::Vol
   request.set_snapshot_id(layout.revert_snapshot_id());
   return CallNode<pb::RevertAttachmentReply>({host, Role::kHost}, NodeMethod::kRevertAttachment, request,
                                              timeout)
+      .status();
+}
+
+absl::Status NodeClient::StoreExportChanges(const std::string& host,
+                                            const pb::StoreExportChangesRequest& request) {
+  return CallNode<pb::StoreExportChangesReply>({host, Role::kHost}, NodeMethod::kStoreExportChanges, request,
+                                               kCommandTimeout)
       .status();
 }
 
@@ -217,14 +230,14 @@ pb::ReplicaRequest NodeClient::MakeLabelledRequest(const pb::VolumeLayout& layou
 }
 
 absl::Status NodeClient::CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
-                                       bool is_replacement, const CloneParent& parent) {
+                                       bool is_replacement, const CloneParent& parent, Duration timeout) {
   pb::ReplicaRequest request = MakeLabelledRequest(layout, replica);
   request.set_is_replacement(is_replacement);
   // A server of an earlier release would ignore the parent, but it cannot mount a disk with snapshots.
   request.set_parent_replica_id(parent.replica.replica_id());
   request.set_parent_snapshot_id(parent.snapshot_id);
   request.set_origin_snapshot_id(parent.origin_snapshot_id);
-  SW_RETURN_IF_ERROR(ChangeReplica(replica.server(), NodeMethod::kCreateReplica, request));
+  SW_RETURN_IF_ERROR(ChangeReplica(replica.server(), NodeMethod::kCreateReplica, request, timeout));
   if (const SharedVolume volume = cache_.FindVolumeById(layout.volume_id()))
     SendGrant(replica.server(), *volume);
   return absl::OkStatus();
@@ -238,6 +251,18 @@ absl::Status NodeClient::DeleteSnapshot(VolumeId volume_id, const pb::ReplicaLoc
   request.set_volume_id(volume_id);
   request.set_snapshot_id(snapshot_id);
   return ChangeReplica(replica.server(), NodeMethod::kDeleteSnapshot, request);
+}
+
+absl::StatusOr<pb::RangeList> NodeClient::CompareSnapshots(const pb::ReplicaLocation& replica,
+                                                           const pb::ExportSource& source, uint64_t offset) {
+  pb::CompareSnapshotsRequest request;
+  request.set_disk_id(replica.disk_id());
+  request.set_replica_id(replica.replica_id());
+  request.set_snapshot_id(source.snapshot_id());
+  request.set_base_snapshot_id(source.base_snapshot_id());
+  request.set_offset(offset);
+  return CallNode<pb::RangeList>({replica.server(), Role::kServer}, NodeMethod::kCompareSnapshots, request,
+                                 kQueryTimeout);
 }
 
 absl::Status NodeClient::SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica) {

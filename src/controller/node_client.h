@@ -44,8 +44,11 @@ class NodeClient {
   absl::StatusOr<pb::CreateSnapshotReply> CreateSnapshot(const std::string& host,
                                                          const pb::CreateSnapshotRequest& request,
                                                          Duration timeout);
+  absl::StatusOr<pb::CreateSnapshotGroupReply> CreateSnapshotGroup(
+      const std::string& host, const pb::CreateSnapshotGroupRequest& request);
   // To `layout.revert_snapshot_id`.
   absl::Status RevertAttachment(const std::string& host, const pb::VolumeLayout& layout, Duration timeout);
+  absl::Status StoreExportChanges(const std::string& host, const pb::StoreExportChangesRequest& request);
 
   absl::StatusOr<pb::ServerReport> GetServerReport(const std::string& server,
                                                    const pb::GetServerReportRequest& request = {});
@@ -56,8 +59,11 @@ class NodeClient {
   void SendGrant(const std::string& server, const pb::VolumeRecord& volume);
   // With a `parent`, which must be on the same disk, the replica starts as its clone.
   absl::Status CreateReplica(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica,
-                             bool is_replacement = false, const CloneParent& parent = {});
+                             bool is_replacement = false, const CloneParent& parent = {},
+                             Duration timeout = kCommandTimeout);
   absl::Status DeleteSnapshot(VolumeId volume_id, const pb::ReplicaLocation& replica, SnapshotId snapshot_id);
+  absl::StatusOr<pb::RangeList> CompareSnapshots(const pb::ReplicaLocation& replica,
+                                                 const pb::ExportSource& source, uint64_t offset);
   absl::Status SetReplicaLabel(const pb::VolumeLayout& layout, const pb::ReplicaLocation& replica);
   // `source_replica_id` is on the disk of `target`.
   absl::Status CopyReplica(ReplicaId source_replica_id, const pb::ReplicaLocation& target);

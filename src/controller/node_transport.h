@@ -18,7 +18,9 @@ enum class NodeMethod {
   kRemoveAssignment,
   kScrubAttachment,
   kCreateSnapshot,
+  kCreateSnapshotGroup,
   kRevertAttachment,
+  kStoreExportChanges,
   kGetServerReport,
   kListReplicas,
   kCreateReplica,
@@ -26,6 +28,7 @@ enum class NodeMethod {
   kCopyReplica,
   kDeleteReplica,
   kDeleteSnapshot,
+  kCompareSnapshots,
   kSetBackgroundLimit,
   kSetDiskFault,
 };

@@ -1,4 +1,6 @@
 #include "controller/admin_call.h"
+#include "controller/operations/snapshot_exports.h"
+#include "controller/operations/snapshot_groups.h"
 #include "controller/operations/snapshot_operations.h"
 #include "controller/operations/volume_cloning.h"
 #include "controller/operations/volume_operations.h"
@@ -12,11 +14,17 @@ class SnapshotService final : public pb::admin::SnapshotService::Service {
   explicit SnapshotService(Controller& controller) : controller_(controller) {}
 
   SW_ADMIN_METHOD(CreateSnapshot, SnapshotRequest, Snapshot, sidewinder::CreateSnapshot(context, request))
+  SW_ADMIN_METHOD(CreateSnapshotGroup, SnapshotGroupRequest, SnapshotGroup,
+                  sidewinder::CreateSnapshotGroup(context, request))
   SW_ADMIN_METHOD(GetSnapshot, SnapshotRequest, Snapshot, sidewinder::GetSnapshot(context, request))
   SW_ADMIN_METHOD(ListSnapshots, ListSnapshotsRequest, ListSnapshotsReply,
                   sidewinder::ListSnapshots(context, request))
   SW_ADMIN_METHOD(DeleteSnapshot, SnapshotRequest, Empty, sidewinder::DeleteSnapshot(context, request))
   SW_ADMIN_METHOD(RevertSnapshot, SnapshotRequest, Snapshot, sidewinder::RevertSnapshot(context, request))
+  SW_ADMIN_METHOD(ExportSnapshot, SnapshotExportRequest, SnapshotExport,
+                  sidewinder::ExportSnapshot(context, request))
+  SW_ADMIN_METHOD(UnexportSnapshot, SnapshotExportRequest, Empty,
+                  sidewinder::UnexportSnapshot(context, request))
   SW_ADMIN_METHOD(CloneVolume, CloneVolumeRequest, Volume, sidewinder::CloneVolume(context, request))
   SW_ADMIN_METHOD(DeleteVolumeAndSnapshots, DeleteVolumeRequest, Empty,
                   sidewinder::DeleteVolumeAndSnapshots(context, request))

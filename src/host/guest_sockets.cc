@@ -12,6 +12,7 @@
 #include "base/status_macros.h"
 #include "host/private_directory.h"
 #include "protocol/disk_serial.h"
+#include "protocol/export_volume.h"
 #include "service/files.h"
 
 namespace sidewinder {
@@ -46,7 +47,11 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
       outdated_path_(run_path_prefix_.string() + ".outdated"),
       clients_(run_directory, attachment.assignment().layout().volume_id()),
       write_fence_(loop, attachment, clients_),
-      nbd_server_(loop, attachment.assignment().layout().name(), write_fence_),
+      export_device_(loop, attachment.device(), attachment.assignment().layout().export_source()),
+      guest_device_(IsExportVolumeName(attachment.assignment().layout().name())
+                        ? static_cast<BlockDevice&>(export_device_)
+                        : write_fence_),
+      nbd_server_(loop, attachment.assignment().layout().name(), guest_device_),
       device_(loop, devices, attachment, *this) {
   nbd_server_.SetLossHandler([this](uint64_t guest_id) { clients_.RecordLostConnection(guest_id); });
   nbd_server_.SetDiscardHandler(
@@ -55,6 +60,9 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
 
 absl::Status GuestSockets::Listen() {
   const pb::Assignment& assignment = attachment_.assignment();
+  if (guest_device_.GetSize() == 0 && guest_device_.IsReadOnly())
+    return absl::FailedPreconditionError(
+        "a restore of etcd has lost the export's source; export the snapshot again");
   // This host has missed a takeover, and the volume has returned since.
   if (IsListening() && listen_sequence_ < assignment.min_client_sequence()) Close();
   SW_RETURN_IF_ERROR(clients_.SynchronizeFile());
@@ -91,7 +99,7 @@ absl::Status GuestSockets::Listen() {
       .list_lost_guests = [this] { return clients_.ListLostProcesses(); },
       .guest_tracker = &attachment_.router().guest_history()};
   SW_ASSIGN_OR_RETURN(auto vhost_user_export,
-                      VhostUserExport::Listen(loop_, vhost_user_path_, write_fence_, options));
+                      VhostUserExport::Listen(loop_, vhost_user_path_, guest_device_, options));
   SW_RETURN_IF_ERROR(SetGroup(vhost_user_path_));
   nbd_listener_ = std::move(nbd_listener);
   vhost_user_export_ = std::move(vhost_user_export);

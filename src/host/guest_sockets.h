@@ -11,6 +11,7 @@
 #include "frontend/vhost_user/vhost_user_export.h"
 #include "host/client_registry.h"
 #include "host/device_mapping.h"
+#include "host/export_device.h"
 #include "host/guest_access.h"
 #include "host/write_fence.h"
 #include "runtime/unix_socket.h"
@@ -91,6 +92,8 @@ class GuestSockets final : private DeviceMapping::Owner {
   GuestAccess guest_access_;
   ClientRegistry clients_;
   WriteFence write_fence_;
+  ExportDevice export_device_;
+  BlockDevice& guest_device_;  // One of the previous two.
   NbdServer nbd_server_;
   std::unique_ptr<UnixListener> nbd_listener_;
   std::unique_ptr<VhostUserExport> vhost_user_export_;

@@ -152,6 +152,21 @@ grpc::Status HostService::RevertAttachment(grpc::ServerContext* context,
   return CallAttachment(*context, registry_, &Attachment::RevertToSnapshot, *request, *reply);
 }
 
+grpc::Status HostService::CreateSnapshotGroup(grpc::ServerContext* context,
+                                              const pb::CreateSnapshotGroupRequest* request,
+                                              pb::CreateSnapshotGroupReply* reply) {
+  if (grpc::Status status = RequireController(*context); !status.ok()) return status;
+  const auto result = group_cutter_.CreateSnapshots(*request, [&] { return context->IsCancelled(); });
+  if (result.ok()) *reply = *result;
+  return ToGrpcStatus(result.status());
+}
+
+grpc::Status HostService::StoreExportChanges(grpc::ServerContext* context,
+                                             const pb::StoreExportChangesRequest* request,
+                                             pb::StoreExportChangesReply* reply) {
+  return CallAttachment(*context, registry_, &Attachment::StoreExportChanges, *request, *reply);
+}
+
 void HostService::ReportRefusal(const grpc::ServerContext& context, VolumeId volume_id) {
   const std::optional<Identity> caller = GetPeerIdentity(context);
   if (!caller) return;

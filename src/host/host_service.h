@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/attachment_registry.h"
+#include "host/snapshot_group_cutter.h"
 #include "proto/host.grpc.pb.h"
 #include "service/event_limiter.h"
 #include "service/recent_entry_file.h"
@@ -24,6 +25,11 @@ class HostService final : public pb::HostService::Service {
                               pb::CreateSnapshotReply* reply) override;
   grpc::Status RevertAttachment(grpc::ServerContext* context, const pb::RevertAttachmentRequest* request,
                                 pb::RevertAttachmentReply* reply) override;
+  grpc::Status CreateSnapshotGroup(grpc::ServerContext* context,
+                                   const pb::CreateSnapshotGroupRequest* request,
+                                   pb::CreateSnapshotGroupReply* reply) override;
+  grpc::Status StoreExportChanges(grpc::ServerContext* context, const pb::StoreExportChangesRequest* request,
+                                  pb::StoreExportChangesReply* reply) override;
   grpc::Status ForwardRead(grpc::ServerContext* context, const pb::ForwardReadRequest* request,
                            pb::ForwardReadReply* reply) override;
   grpc::Status ExchangePeerState(grpc::ServerContext* context, const pb::PeerState* request,
@@ -34,6 +40,7 @@ class HostService final : public pb::HostService::Service {
   void ReportRefusal(const grpc::ServerContext& context, VolumeId volume_id);
 
   AttachmentRegistry& registry_;
+  SnapshotGroupCutter group_cutter_{registry_};
   EventLimiter event_limiter_;
   // The volume id and sequence of the latest calls of RemoveAssignment in this boot. After a restore of etcd,
   // they tell a detach from a reboot.

@@ -117,6 +117,18 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     snapshots_.cutter().CreateSnapshot(description, std::move(callback));
   }
 
+  absl::Status CheckImmediateCut() const override {
+    if (IsEnding()) return MakeStoppedError();
+    return snapshots_.cutter().CheckImmediateCut();
+  }
+  void StartTentativeCut(const pb::SnapshotDescription& description,
+                         ResultCallback<pb::CreateSnapshotReply> callback) override {
+    snapshots_.cutter().StartTentativeCut(description, std::move(callback));
+  }
+  void DecideCut(uint64_t request_id, bool is_accepted) override {
+    snapshots_.cutter().DecideCut(request_id, is_accepted);
+  }
+
   void RevertToSnapshot(SnapshotId snapshot_id, StatusCallback callback) override {
     if (IsEnding()) return PostError(std::move(callback), MakeStoppedError());
     snapshots_.reverter().StartRevert(snapshot_id, std::move(callback));

@@ -25,9 +25,9 @@ SnapshotId ParseCopyVolumeName(std::string_view name) {
 }
 
 absl::Status CheckNotCopyVolume(const std::string& name) {
-  if (ParseCopyVolumeName(name) == 0) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("volume name {} is reserved for a further copy of a snapshot", name));
+  if (ParseCopyVolumeName(name) == 0 && !IsExportVolumeName(name)) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("volume name {} is reserved for {} of a snapshot", name,
+                                                IsExportVolumeName(name) ? "an export" : "a further copy"));
 }
 
 std::vector<CloneParent> ListCloneParents(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "policy/topology.h"
+#include "protocol/export_volume.h"
 
 // Where a snapshot can be cloned. A *copy volume* puts it on one further disk: it is a clone that no guest
 // can attach, which gets a snapshot of its own once a replica has moved there. Its name says what it copies,
@@ -24,7 +25,11 @@ SnapshotId ParseCopyVolumeName(std::string_view name);
 inline bool IsCopyVolume(const pb::VolumeRecord& volume) {
   return ParseCopyVolumeName(volume.layout().name()) != 0;
 }
-// InvalidArgument for the name of a copy volume.
+// True for copy volumes and export volumes, which lists and counts omit.
+inline bool IsHiddenVolume(const pb::VolumeRecord& volume) {
+  return IsCopyVolume(volume) || IsExportVolumeName(volume.layout().name());
+}
+// InvalidArgument for the name of a hidden volume.
 absl::Status CheckNotCopyVolume(const std::string& name);
 
 // Returns one available source per disk: those of `volume`, and then those of the snapshot's `copy_volumes`.

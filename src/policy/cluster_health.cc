@@ -338,12 +338,12 @@ void CountVolumes(const FleetSnapshot& fleet, ClusterStatus& status, Findings& f
   for (const SharedVolume& volume : fleet.volumes) {
     const VolumeHealth health = AssessVolume(*volume, fleet.topology);
     const std::string& name = volume->layout().name();
-    if (!IsCopyVolume(*volume)) ++state_counts[health.state];
-    const bool is_attached = !GetGuestHost(*volume).empty();
+    if (!IsHiddenVolume(*volume)) ++state_counts[health.state];
+    const bool is_attached = !GetGuestHost(*volume).empty() && !IsHiddenVolume(*volume);
     status.set_attached_volume_count(status.attached_volume_count() + is_attached);
     status.set_moving_volume_count(status.moving_volume_count() + HasRetiringReplica(*volume));
     status.set_damaged_volume_count(status.damaged_volume_count() +
-                                    (health.is_settled && health.has_damage && !IsCopyVolume(*volume)));
+                                    (health.is_settled && health.has_damage && !IsHiddenVolume(*volume)));
     for (const ReplicaAssessment& replica : health.replicas) {
       if (replica.location->retiring()) continue;
       status.set_resync_remaining_bytes(status.resync_remaining_bytes() +

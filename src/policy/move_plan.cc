@@ -54,8 +54,9 @@ MovePlan::MovePlan(const FleetSnapshot& fleet, double overcommit_ratio, std::mt1
 void MovePlan::IndexVolume(const SharedVolume& volume) {
   const VolumeHealth health = AssessVolume(*volume, topology_);
   const bool is_stalled = health.state == pb::admin::Volume::STALLED;
-  const bool is_movable =
-      !is_stalled && !health.has_damage && health.replicas.size() > 1 && !HasRetiringReplica(*volume);
+  // Moving an export would copy its snapshot, and free nothing.
+  const bool is_movable = !volume->layout().has_export_source() && !is_stalled && !health.has_damage &&
+                          health.replicas.size() > 1 && !HasRetiringReplica(*volume);
   const auto source_count = std::ranges::count_if(health.replicas, &ReplicaAssessment::IsSource);
   for (const ReplicaAssessment& replica : health.replicas) {
     Disk* disk = FindDisk(*replica.location);

@@ -236,7 +236,7 @@ absl::Status BeginSnapshot(pb::VolumeRecord& volume, const std::string& name, ui
       !name.empty() && other != snapshots.end()) {
     return absl::AlreadyExistsError(
         fmt::format("snapshot {}@{} {}", layout.name(), name,
-                    IsSnapshotPending(*other) ? "is being created" : "already exists"));
+                    IsSnapshotVisible(*other) ? "already exists" : "is being created"));
   }
   SW_RETURN_IF_ERROR(CheckNotReverting(volume));
   if (snapshots.size() + layout.deleted_snapshot_ids_size() >= kMaxSnapshotCount) {

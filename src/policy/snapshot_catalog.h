@@ -20,9 +20,9 @@ inline constexpr Duration kSnapshotRequestLifetime = 60s;
 // What the servers have listed, for the replicas whose server has answered.
 using ReplicaListings = std::map<ReplicaId, pb::StoredReplica>;
 
-// False for a hidden snapshot, and until the cut is recorded.
+// False for a hidden snapshot, and until the cut is recorded, with those of its group.
 inline bool IsSnapshotVisible(const pb::SnapshotRecord& snapshot) {
-  return snapshot.snapshot_id() != 0 && !snapshot.name().empty();
+  return snapshot.snapshot_id() != 0 && !snapshot.name().empty() && snapshot.group_request_id() == 0;
 }
 inline bool IsSnapshotPending(const pb::SnapshotRecord& snapshot) { return snapshot.snapshot_id() == 0; }
 inline bool IsBeingReverted(const pb::VolumeRecord& volume) {

@@ -16,6 +16,15 @@ bool IsFlaggedAsRolledBack(const pb::VolumeRecord& volume, const pb::DiskReport&
          ContainsId(volume.rolled_back_replica_ids(), replica_id);
 }
 
+// An export allocates only its change bitmap, except in a replica that a move or a rebuild has copied.
+uint64_t GetWritableBytes(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica) {
+  const pb::VolumeLayout& layout = volume.layout();
+  if (!layout.has_export_source() ||
+      std::ranges::count(volume.moves(), replica.replica_id(), &pb::VolumeRecord::Move::replica_id) > 0)
+    return layout.size_bytes();
+  return layout.size_bytes() - layout.export_source().size_bytes();
+}
+
 }  // namespace
 namespace {
 
@@ -119,7 +128,7 @@ void Topology::CountVolume(const pb::VolumeRecord& volume, int sign) {
       CountIncomingCopy(replica, GetCopySource(volume), sign);
   }
   for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume))
-    CountReplicaBytes(*replica, volume.layout().size_bytes(), sign);
+    CountReplicaBytes(*replica, GetWritableBytes(volume, *replica), sign);
   for (const std::string& host : {volume.owner_host(), volume.standby_host(), GetSuspendedHost(volume)}) {
     if (!host.empty()) host_volume_counts[host] += sign;
   }

@@ -108,6 +108,7 @@ std::optional<WriteMark> FindMark(const MarkList& marks, ReplicaId replica_id) {
 
 pb::VolumeLayout MergeLayouts(const pb::VolumeLayout& held, pb::VolumeLayout update) {
   update.set_size_bytes(std::max(held.size_bytes(), update.size_bytes()));
+  if (held.has_export_source()) *update.mutable_export_source() = held.export_source();
   return update;
 }
 

@@ -199,6 +199,13 @@ class DiskServiceImpl final : public DiskService {
     mounted_->replica_table.DeleteSnapshot(request, DeferCallback(std::move(callback)));
   }
 
+  absl::StatusOr<std::vector<ByteRange>> CompareSnapshots(
+      const pb::CompareSnapshotsRequest& request) override {
+    if (!IsMounted()) return absl::UnavailableError("the disk is not mounted");
+    return mounted_->replica_table.snapshots().CompareCopies({request.replica_id(), request.snapshot_id()},
+                                                             request.base_snapshot_id(), request.offset());
+  }
+
   void CheckMark(const pb::DiskMark& mark, StatusCallback callback) override {
     if (!IsMounted()) return FailUnmounted(std::move(callback));
     mounted_->replica_table.CheckMark(mark, DeferCallback(std::move(callback)));

@@ -80,6 +80,8 @@ class DiskService {
   virtual void SetReplicaLabel(const pb::ReplicaRequest& request, StatusCallback callback) = 0;
   virtual void CopyReplica(const pb::CopyReplicaRequest& request, StatusCallback callback) = 0;
   virtual void DeleteSnapshot(const pb::DeleteSnapshotRequest& request, StatusCallback callback) = 0;
+  virtual absl::StatusOr<std::vector<ByteRange>> CompareSnapshots(
+      const pb::CompareSnapshotsRequest& request) = 0;
 
   // Checks a mark that the controller holds. If the disk does not cover it, durably flags the replicas that
   // it names as rolled back, except those that a host has checked against its own marks.

@@ -3,6 +3,7 @@
 #include "base/refusal.h"
 #include "base/status_macros.h"
 #include "fmt/format.h"
+#include "protocol/export_volume.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -150,6 +151,18 @@ void SnapshotTable::AddChangesSinceOrigin(ReplicaId replica_id, const pb::Replic
   if (allocation.ByteSizeLong() + changes.ByteSizeLong() > kMaxDataLength / 2) return;
   allocation.set_origin_snapshot_id(origin.origin_snapshot_id());
   allocation.mutable_changed_runs()->Swap(changes.mutable_runs());
+}
+
+absl::StatusOr<std::vector<ByteRange>> SnapshotTable::CompareCopies(SnapshotKey key,
+                                                                    SnapshotId base_snapshot_id,
+                                                                    uint64_t offset) const {
+  if (offset % kChangePageLength != 0 || offset >= kMaxVolumeSize) {
+    return absl::InvalidArgumentError(fmt::format("offset={} must be a multiple of {} below {}", offset,
+                                                  kChangePageLength, kMaxVolumeSize));
+  }
+  const SnapshotKey base{key.replica_id, base_snapshot_id};
+  for (const SnapshotKey copy : {key, base}) SW_RETURN_IF_ERROR(CheckCloneParent(copy, kMaxVolumeSize));
+  return snapshots_.GetChanges(key, base, {offset, kChangePageLength});
 }
 
 void SnapshotTable::ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequest& request,

@@ -34,6 +34,10 @@ class SnapshotTable {
   void AddChangesSinceOrigin(ReplicaId replica_id, const pb::ReplicaMetadata::Origin& origin, ByteRange range,
                              pb::RangeList& allocation) const;
 
+  // Serves ServerService.CompareSnapshots.
+  absl::StatusOr<std::vector<ByteRange>> CompareCopies(SnapshotKey key, SnapshotId base_snapshot_id,
+                                                       uint64_t offset) const;
+
   // These two serve FrameType::kSetSnapshot and kGetChanges.
   void ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequest& request, StatusCallback callback);
   absl::StatusOr<pb::GetChangesReply> GetChanges(ReplicaId replica_id,

@@ -5,6 +5,7 @@
 
 #include "base/status_macros.h"
 #include "proto/server.grpc.pb.h"
+#include "protocol/messages.h"
 #include "server/fault_request.h"
 #include "service/certificates.h"
 #include "service/cluster_binding.h"
@@ -64,6 +65,19 @@ class ServerRpcService final : public pb::ServerService::Service {
     return ToGrpcStatus(CallDisk(*context, request->disk_id(), &DiskService::DeleteSnapshot, *request));
   }
 
+  grpc::Status CompareSnapshots(grpc::ServerContext* context, const pb::CompareSnapshotsRequest* request,
+                                pb::RangeList* reply) override {
+    const auto ranges = std::make_shared<std::vector<ByteRange>>();
+    const auto compare = [ranges](DiskService& service, const auto& query, StatusCallback callback) {
+      const absl::StatusOr<std::vector<ByteRange>> result = service.CompareSnapshots(query);
+      if (result.ok()) *ranges = *result;
+      callback(result.status());
+    };
+    const absl::Status status = CallDisk(*context, request->disk_id(), compare, *request);
+    if (status.ok()) *reply = EncodeRanges(*ranges);
+    return ToGrpcStatus(status);
+  }
+
   grpc::Status ListReplicas(grpc::ServerContext* context, const pb::ListReplicasRequest* request,
                             pb::ListReplicasReply* reply) override {
     return ToGrpcStatus(
@@ -90,9 +104,10 @@ class ServerRpcService final : public pb::ServerService::Service {
   }
 
  private:
-  template <typename Request>
-  absl::Status CallDisk(const grpc::ServerContext& context, DiskId disk_id,
-                        void (DiskService::*method)(const Request&, StatusCallback), const Request& request) {
+  // Invokes `method` with the disk's service, `request` and a StatusCallback.
+  template <typename Method, typename Request>
+  absl::Status CallDisk(const grpc::ServerContext& context, DiskId disk_id, Method method,
+                        const Request& request) {
     SW_RETURN_IF_ERROR(Authorize(context));
     SW_ASSIGN_OR_RETURN(const uint32_t disk_index, disks_.group().FindDiskIndex(disk_id));
     const auto promise = std::make_shared<std::promise<absl::Status>>();
@@ -102,7 +117,8 @@ class ServerRpcService final : public pb::ServerService::Service {
     };
     const auto call = [=](DiskService& service) {
       if (service.GetDiskId() != disk_id) return refuse();
-      (service.*method)(request, [promise](const absl::Status& status) { promise->set_value(status); });
+      std::invoke(method, service, request,
+                  [promise](const absl::Status& status) { promise->set_value(status); });
     };
     SW_RETURN_IF_ERROR(disks_.GetWorker(disk_index).PostServiceTask(call, refuse));
     SW_RETURN_IF_ERROR(WaitUntilReady(context, result));

@@ -1,17 +1,21 @@
 """Runs the code blocks of docs/backup.md on the volume of a guest that is writing."""
 
-import json
 import os
 import re
 import subprocess
 
 import pytest
 
-from harness import REPOSITORY_ROOT, SIDEWINDER_EXECUTABLE, build_nbd_arguments, wait_until
+from harness import REPOSITORY_ROOT, SIDEWINDER_EXECUTABLE, build_nbd_arguments
 from harness.loop_file_system import can_mount_loop_devices
 
-BACKUP_SCRIPT, BACKUP_QMP_COMMAND, RESTORE_SCRIPT, MOUNT_SCRIPT, UNMOUNT_SCRIPT = re.findall(
+FULL_SCRIPT, INCREMENTAL_SCRIPT, RESTORE_SCRIPT, MOUNT_SCRIPT, UNMOUNT_SCRIPT = re.findall(
     r"```\w+\n(.*?)```", (REPOSITORY_ROOT / "docs/backup.md").read_text(), re.DOTALL)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=2, disks_per_server=1, hosts=2)
 
 
 @pytest.fixture
@@ -37,24 +41,20 @@ def read_restored_file(cluster, start_guest):
 
 
 @pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
-def test_backup_and_restore(cluster, start_guest, run_script, tmp_path, frontend):
+def test_backup_and_restore(cluster, start_guest, run_script, frontend):
     guest = start_guest(attach_formatted_volume(cluster, run_script, "vm1", frontend)["qemu_arguments"])
     guest.run("mount -t ext4 /dev/vda /mnt && echo before >/mnt/file && sync")
     guest.run("while dd if=/dev/urandom of=/mnt/load bs=64k count=4 conv=fsync status=none; do :; done &")
-    if frontend == "nbd":
-        node_name = guest.run_qmp("query-named-block-nodes")[0]["node-name"]
-        command = json.loads(BACKUP_QMP_COMMAND.replace("NODE", node_name).replace("/backups", str(tmp_path)))
-        guest.run_qmp(command["execute"], **command["arguments"], speed=1)
-        guest.run("echo after >/mnt/file && sync")
-        guest.run_qmp("block-job-set-speed", device="backup", speed=0)
-        wait_until(lambda: not guest.run_qmp("query-block-jobs"), "the backup completes")
-    else:
-        guest.run_qmp("stop")
-        run_script(BACKUP_SCRIPT)
-        guest.run_qmp("cont")
-        guest.run("echo after >/mnt/file && sync")
+    run_script(FULL_SCRIPT)
+    guest.run("echo between >>/mnt/file && sync")
+    run_script(INCREMENTAL_SCRIPT)
+    guest.run("echo after >>/mnt/file && sync")
+    assert guest.list_io_errors() == []
     run_script(RESTORE_SCRIPT)
-    assert read_restored_file(cluster, start_guest) == "before\n"
+    snapshot_uri = cluster.run_json("snapshot", "export", "vm1@tuesday", "--host", "host0")["nbd_uri"]
+    restored_uri = cluster.get_volume("vm1-restored")["nbd_uri"]
+    run_script('qemu-img compare -f raw -F raw "$1" "$2"', snapshot_uri, restored_uri)
+    assert read_restored_file(cluster, start_guest) == "before\nbetween\n"
 
 
 @pytest.mark.skipif(not can_mount_loop_devices() or not os.path.exists("/dev/fuse"),

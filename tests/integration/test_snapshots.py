@@ -254,7 +254,7 @@ def test_refusals_name_their_cause_and_change_nothing(cluster):
     for arguments, cause in ((("snapshot", "create", "first", "vol0"), "vol0@first already exists"),
                              (("snapshot", "create", "a@b", "vol0"), "snapshot name .* is invalid"),
                              (("snapshot", "create", "second", "absent"), "absent does not exist"),
-                             (("snapshot", "create", "second", "vol0", "vol0"), "several volumes"),
+                             (("snapshot", "create", "second", "vol0", "vol0"), "named more than once"),
                              (("snapshot", "list", "absent"), "absent does not exist"),
                              (("snapshot", "show", "vol0"), "VOLUME@NAME"),
                              (("snapshot", "delete", "vol0@absent", "--yes"), "vol0@absent does not exist"),

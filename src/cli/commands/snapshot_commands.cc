@@ -42,13 +42,12 @@ std::string FormatSnapshotServers(const Snapshot& snapshot) {
   return FormatOptionalText(fmt::format("{}", fmt::join(servers, " ")));
 }
 
-absl::Status RunSnapshotCreate(const Arguments& arguments, AdminClient& client) {
-  if (arguments.GetValues("VOLUME").size() > 1)
-    return absl::UnimplementedError("a snapshot of several volumes at one instant is not supported");
+// Waits if the command line asks for it, and returns the line that reports the creation of `snapshot`.
+absl::StatusOr<std::string> FinishSnapshotCreation(const Arguments& arguments, AdminClient& client,
+                                                   Snapshot& snapshot) {
   SnapshotRequest request;
-  request.set_name(arguments.GetText("VOLUME"));
-  request.set_snapshot(arguments.GetText("NAME"));
-  SW_ASSIGN_OR_RETURN(Snapshot snapshot, client.Call(&SnapshotStub::CreateSnapshot, request));
+  request.set_name(snapshot.volume());
+  request.set_snapshot(snapshot.name());
   if (arguments.IsGiven("--wait") && snapshot.state() != Snapshot::READY) {
     SW_RETURN_IF_ERROR(WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
       SW_ASSIGN_OR_RETURN(snapshot, client.Call(&SnapshotStub::GetSnapshot, request));
@@ -57,9 +56,30 @@ absl::Status RunSnapshotCreate(const Arguments& arguments, AdminClient& client) 
                                                  FormatSnapshotServers(snapshot))};
     }));
   }
-  return PrintMessage(arguments, snapshot,
-                      fmt::format("Created snapshot {} on {}.", FormatSnapshotName(snapshot),
-                                  FormatSnapshotServers(snapshot)));
+  return fmt::format("Created snapshot {} on {}.", FormatSnapshotName(snapshot),
+                     FormatSnapshotServers(snapshot));
+}
+
+absl::Status RunSnapshotGroupCreate(const Arguments& arguments, AdminClient& client) {
+  pb::admin::SnapshotGroupRequest request;
+  for (const std::string& volume : arguments.GetValues("VOLUME")) request.add_volumes(volume);
+  request.set_snapshot(arguments.GetText("NAME"));
+  SW_ASSIGN_OR_RETURN(auto group, client.Call(&SnapshotStub::CreateSnapshotGroup, request));
+  std::vector<std::string> lines;
+  for (Snapshot& snapshot : *group.mutable_snapshots()) {
+    SW_ASSIGN_OR_RETURN(lines.emplace_back(), FinishSnapshotCreation(arguments, client, snapshot));
+  }
+  return PrintMessage(arguments, group, fmt::format("{}", fmt::join(lines, "\n")));
+}
+
+absl::Status RunSnapshotCreate(const Arguments& arguments, AdminClient& client) {
+  if (arguments.GetValues("VOLUME").size() > 1) return RunSnapshotGroupCreate(arguments, client);
+  SnapshotRequest request;
+  request.set_name(arguments.GetText("VOLUME"));
+  request.set_snapshot(arguments.GetText("NAME"));
+  SW_ASSIGN_OR_RETURN(Snapshot snapshot, client.Call(&SnapshotStub::CreateSnapshot, request));
+  SW_ASSIGN_OR_RETURN(const std::string line, FinishSnapshotCreation(arguments, client, snapshot));
+  return PrintMessage(arguments, snapshot, line);
 }
 
 absl::Status RunSnapshotList(const Arguments& arguments, AdminClient& client) {
@@ -95,6 +115,11 @@ absl::Status RunSnapshotShow(const Arguments& arguments, AdminClient& client) {
                                 {"Allocated:", FormatSize(snapshot.allocated_bytes())},
                                 {"Created:", FormatUnixTime(snapshot.created_unix_milliseconds() * 1ms)},
                                 {"Copies:", FormatSnapshotServers(snapshot)}};
+  for (const pb::admin::SnapshotExport& entry : snapshot.exports()) {
+    rows.push_back({"Export:", fmt::format("on {}{}: {}", entry.host(),
+                                           entry.since().empty() ? "" : " since " + entry.since(),
+                                           FormatOptionalText(entry.nbd_uri()))});
+  }
   if (!snapshot.backfill_error().empty()) rows.push_back({"Backfill:", snapshot.backfill_error()});
   if (snapshot.is_revert_target())
     rows.push_back({"Revert:", snapshot.revert_error().empty() ? "in progress" : snapshot.revert_error()});
@@ -149,6 +174,35 @@ absl::Status RunSnapshotRevert(const Arguments& arguments, AdminClient& client) 
                   snapshot.volume(), snapshot.name()));
 }
 
+absl::StatusOr<pb::admin::SnapshotExportRequest> ParseExportRequest(const Arguments& arguments) {
+  SW_ASSIGN_OR_RETURN(const SnapshotRequest snapshot,
+                      ParseSnapshotName(arguments.GetText(kSnapshotArgument)));
+  pb::admin::SnapshotExportRequest request;
+  request.set_name(snapshot.name());
+  request.set_snapshot(snapshot.snapshot());
+  request.set_host(arguments.GetText("--host"));
+  return request;
+}
+
+absl::Status RunSnapshotExport(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(auto request, ParseExportRequest(arguments));
+  request.set_since(arguments.GetText("--since"));
+  if (arguments.IsGiven("--since")) SW_RETURN_IF_ERROR(ValidateName("snapshot", request.since()));
+  SW_ASSIGN_OR_RETURN(const auto reply, client.Call(&SnapshotStub::ExportSnapshot, request));
+  std::vector<TableRow> rows = {{"NBD URI:", reply.nbd_uri()}};
+  if (!reply.since().empty()) rows.push_back({"Changes:", reply.changes_nbd_uri()});
+  return PrintMessage(arguments, reply,
+                      fmt::format("Snapshot {} is exported on {}.\n{}", arguments.GetText(kSnapshotArgument),
+                                  reply.host(), FormatTable(rows)));
+}
+
+absl::Status RunSnapshotUnexport(const Arguments& arguments, AdminClient& client) {
+  SW_ASSIGN_OR_RETURN(const auto request, ParseExportRequest(arguments));
+  SW_RETURN_IF_ERROR(client.Call(&SnapshotStub::UnexportSnapshot, request).status());
+  return PrintConfirmation(arguments, fmt::format("Snapshot {} is not exported on {}.",
+                                                  arguments.GetText(kSnapshotArgument), request.host()));
+}
+
 }  // namespace
 
 absl::Status RunVolumeClone(const Arguments& arguments, AdminClient& client) {
@@ -177,14 +231,15 @@ absl::Status RunVolumeClone(const Arguments& arguments, AdminClient& client) {
 
 Command DefineSnapshotCommand() {
   const Parameter snapshot = MakePositional(kSnapshotArgument, "The snapshot, as VOLUME@NAME");
+  const Parameter host = MakeOption("--host", ValueType::kText, "Host of the export").SetRequired();
   return {.name = "snapshot",
           .help = "Manage snapshots",
           .subcommands = {
               {"create",
-               "Take a crash-consistent snapshot of a volume, attached or not",
+               "Take a crash-consistent snapshot of one or more volumes at one instant",
                BindAdminClient(RunSnapshotCreate),
                {MakePositional("NAME", "Name of the snapshot"),
-                MakePositional("VOLUME", "Name of the volume").SetRepeated(),
+                MakePositional("VOLUME", "Names of the volumes").SetRepeated(),
                 MakeFlag("--wait", "Return when every replica has the snapshot"), MakeTimeoutOption()}},
               {"list",
                "List snapshots and their space",
@@ -200,6 +255,16 @@ Command DefineSnapshotCommand() {
                BindAdminClient(RunSnapshotRevert),
                {snapshot, MakeFlag("--yes", "Confirm the loss of the present contents"),
                 MakeFlag("--wait", "Return when the volume can be attached"), MakeTimeoutOption()}},
+              {"export",
+               "Serve a snapshot read-only over NBD on a host",
+               BindAdminClient(RunSnapshotExport),
+               {snapshot, host,
+                MakeOption("--since", ValueType::kText,
+                           "Also list the changes since this snapshot of the volume")}},
+              {"unexport",
+               "End the export of a snapshot",
+               BindAdminClient(RunSnapshotUnexport),
+               {snapshot, host}},
           }};
 }
 

@@ -131,6 +131,11 @@ absl::Status UndoAttachment(const ControllerContext& context, const pb::VolumeRe
 absl::StatusOr<admin::Volume> AttachVolume(const ControllerContext& context,
                                            const admin::AttachVolumeRequest& request) {
   SW_RETURN_IF_ERROR(CheckNotCopyVolume(request.name()));
+  return AttachAnyVolume(context, request);
+}
+
+absl::StatusOr<admin::Volume> AttachAnyVolume(const ControllerContext& context,
+                                              const admin::AttachVolumeRequest& request) {
   if (request.takeover() && request.standby())
     return absl::InvalidArgumentError("takeover and standby exclude each other");
   const auto check_host = [&] {

@@ -8,6 +8,9 @@ namespace sidewinder {
 
 absl::StatusOr<pb::admin::Volume> AttachVolume(const ControllerContext& context,
                                                const pb::admin::AttachVolumeRequest& request);
+// The same, but also for a volume with a reserved name.
+absl::StatusOr<pb::admin::Volume> AttachAnyVolume(const ControllerContext& context,
+                                                  const pb::admin::AttachVolumeRequest& request);
 absl::StatusOr<pb::admin::Volume> DetachVolume(const ControllerContext& context,
                                                const pb::admin::DetachVolumeRequest& request);
 absl::StatusOr<pb::admin::Volume> HandOverVolume(const ControllerContext& context,

@@ -25,7 +25,7 @@ std::string DescribeDeletedVolume(VolumeId volume_id);
 std::set<std::string> ListDeletionDetails(const FleetIndex& index);
 
 // An error refuses the request.
-using VolumeCheck = absl::Status (*)(const pb::VolumeRecord&);
+using VolumeCheck = absl::FunctionRef<absl::Status(const pb::VolumeRecord&)>;
 
 // Deletes only the record of a volume whose verification waits for a server, and which no host has. Its
 // replicas become orphans. Returns false for any other volume. A `volume_id` of 0 matches any.

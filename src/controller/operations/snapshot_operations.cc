@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "controller/operations/assignment_delivery.h"
 #include "controller/operations/repair_execution.h"
+#include "controller/operations/snapshot_exports.h"
 #include "controller/operations/volume_operations.h"
 #include "policy/clone_parents.h"
 #include "policy/ownership.h"
@@ -16,11 +17,8 @@ namespace {
 
 namespace admin = pb::admin;
 
-// Below the time that a client waits for one controller.
-constexpr Duration kSnapshotCutTimeout = 20s;
 // A lost call must not use all of that time. The next one gets the same cut.
 constexpr Duration kSnapshotCallTimeout = 3s;
-constexpr Duration kSnapshotRetryInterval = 100ms;
 constexpr int kDefaultSnapshotPageSize = 1000;
 constexpr uint32_t kMaxSnapshotPageSize = 10'000;
 
@@ -51,23 +49,6 @@ absl::Status AssignSnapshotOwner(const ControllerContext& context, pb::VolumeRec
       "no host that supports snapshots is up to open the detached volume {}", volume.layout().name()));
 }
 
-absl::Status StoreSnapshotRequest(const ControllerContext& context, const admin::SnapshotRequest& request,
-                                  pb::VolumeRecord& volume, Transaction&) {
-  if (FindSnapshotByRequest(volume, request.request_id()) != nullptr) return absl::OkStatus();
-  if (WasRequestApplied(volume, request.request_id())) {
-    return absl::AbortedError(
-        fmt::format("the creation of snapshot {}@{} has failed, or a later request deleted it",
-                    request.name(), request.snapshot()));
-  }
-  SW_RETURN_IF_ERROR(BeginSnapshot(volume, request.snapshot(), request.request_id(), GetUnixMilliseconds()));
-  SW_RETURN_IF_ERROR(context.cache.ReadIndex([&](const FleetIndex& index) {
-    SW_RETURN_IF_ERROR(CheckControllersSupportSnapshots(index));
-    return CheckNewSnapshot(volume, index.topology(), context.policy.overcommit_ratio);
-  }));
-  if (!request.snapshot().empty()) RememberRequest(volume, request.request_id());
-  return AssignSnapshotOwner(context, volume);
-}
-
 // Runs once the request is stored, so that of any two concurrent requests at least one counts the other.
 absl::Status CheckSpaceOfAllCuts(const ControllerContext& context, const pb::VolumeRecord& volume) {
   if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
@@ -96,6 +77,63 @@ std::string DescribeCutFailure(const ControllerContext& context, const pb::Volum
 // Asks the owner of `volume` once, and updates `volume` with the result.
 absl::Status AttemptCut(const ControllerContext& context, pb::SnapshotRecord snapshot,
                         pb::VolumeRecord& volume) {
+  SW_ASSIGN_OR_RETURN(const pb::CreateSnapshotRequest request,
+                      PrepareCut(context, std::move(snapshot), volume));
+  SW_ASSIGN_OR_RETURN(const pb::CreateSnapshotReply cut,
+                      context.nodes.CreateSnapshot(volume.owner_host(), request, kSnapshotCallTimeout));
+  const auto record_cut = [&](pb::VolumeRecord& current, Transaction& transaction) {
+    const pb::SnapshotCatalog previous = current.catalog();
+    RecordCut(current, request.description().request_id(), cut, GetUnixMilliseconds());
+    AddSnapshotCreationEvents(context, previous, transaction);
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), record_cut));
+  return absl::OkStatus();
+}
+
+bool HasRecordedCut(const pb::VolumeRecord& volume, uint64_t request_id) {
+  const pb::SnapshotRecord* snapshot = FindSnapshotByRequest(volume, request_id);
+  return snapshot != nullptr && !IsSnapshotPending(*snapshot);
+}
+
+// Orders the snapshots of all volumes, and stays valid when one is deleted.
+std::string MakePageToken(const admin::Snapshot& snapshot) {
+  return fmt::format("{} {:020} {}", snapshot.volume(), snapshot.created_unix_milliseconds(),
+                     snapshot.name());
+}
+
+}  // namespace
+
+absl::Status StoreSnapshotRequest(const ControllerContext& context, const admin::SnapshotRequest& request,
+                                  pb::VolumeRecord& volume, Transaction&) {
+  if (FindSnapshotByRequest(volume, request.request_id()) != nullptr) return absl::OkStatus();
+  if (WasRequestApplied(volume, request.request_id())) {
+    return absl::AbortedError(
+        fmt::format("the creation of snapshot {}@{} has failed, or a later request deleted it",
+                    request.name(), request.snapshot()));
+  }
+  SW_RETURN_IF_ERROR(BeginSnapshot(volume, request.snapshot(), request.request_id(), GetUnixMilliseconds()));
+  SW_RETURN_IF_ERROR(context.cache.ReadIndex([&](const FleetIndex& index) {
+    SW_RETURN_IF_ERROR(CheckControllersSupportSnapshots(index));
+    return CheckNewSnapshot(volume, index.topology(), context.policy.overcommit_ratio);
+  }));
+  if (!request.snapshot().empty()) RememberRequest(volume, request.request_id());
+  return AssignSnapshotOwner(context, volume);
+}
+
+absl::StatusOr<admin::Snapshot> DescribeNamedSnapshot(const ControllerContext& context,
+                                                      const pb::VolumeRecord& volume,
+                                                      const std::string& name) {
+  SW_RETURN_IF_ERROR(FindSnapshotByName(volume, name).status());
+  const std::vector<admin::Snapshot> snapshots = context.cache.ReadIndex(
+      [&](const FleetIndex& index) { return DescribeSnapshots(volume, index.topology()); });
+  admin::Snapshot snapshot = *std::ranges::find(snapshots, name, &admin::Snapshot::name);
+  DescribeExports(context, snapshot);
+  return snapshot;
+}
+
+absl::StatusOr<pb::CreateSnapshotRequest> PrepareCut(const ControllerContext& context,
+                                                     pb::SnapshotRecord snapshot, pb::VolumeRecord& volume) {
   SW_RETURN_IF_ERROR(CheckSpaceOfAllCuts(context, volume));
   if (volume.is_repair() || volume.transition() != pb::VolumeRecord::NONE) {
     const absl::Status status = DeliverAssignments(context, volume, 1s).status();
@@ -109,39 +147,8 @@ absl::Status AttemptCut(const ControllerContext& context, pb::SnapshotRecord sna
   description.set_is_hidden(snapshot.name().empty());
   description.set_request_id(snapshot.request_id());
   description.set_create_unix_microseconds(snapshot.created_unix_milliseconds() * 1000);
-  SW_ASSIGN_OR_RETURN(const pb::CreateSnapshotReply cut,
-                      context.nodes.CreateSnapshot(volume.owner_host(), request, kSnapshotCallTimeout));
-  const auto record_cut = [&](pb::VolumeRecord& current, Transaction& transaction) {
-    const pb::SnapshotCatalog previous = current.catalog();
-    RecordCut(current, snapshot.request_id(), cut, GetUnixMilliseconds());
-    AddSnapshotCreationEvents(context, previous, transaction);
-    return absl::OkStatus();
-  };
-  SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), record_cut));
-  return absl::OkStatus();
+  return request;
 }
-
-bool HasRecordedCut(const pb::VolumeRecord& volume, uint64_t request_id) {
-  const pb::SnapshotRecord* snapshot = FindSnapshotByRequest(volume, request_id);
-  return snapshot != nullptr && !IsSnapshotPending(*snapshot);
-}
-
-absl::StatusOr<admin::Snapshot> DescribeNamedSnapshot(const ControllerContext& context,
-                                                      const pb::VolumeRecord& volume,
-                                                      const std::string& name) {
-  SW_RETURN_IF_ERROR(FindSnapshotByName(volume, name).status());
-  const std::vector<admin::Snapshot> snapshots = context.cache.ReadIndex(
-      [&](const FleetIndex& index) { return DescribeSnapshots(volume, index.topology()); });
-  return *std::ranges::find(snapshots, name, &admin::Snapshot::name);
-}
-
-// Orders the snapshots of all volumes, and stays valid when one is deleted.
-std::string MakePageToken(const admin::Snapshot& snapshot) {
-  return fmt::format("{} {:020} {}", snapshot.volume(), snapshot.created_unix_milliseconds(),
-                     snapshot.name());
-}
-
-}  // namespace
 
 void AddSnapshotCreationEvents(const ControllerContext& context, const pb::SnapshotCatalog& previous,
                                Transaction& transaction) {
@@ -214,6 +221,8 @@ absl::StatusOr<admin::Snapshot> CreateSnapshot(const ControllerContext& context,
 
 absl::Status DeleteSnapshot(const ControllerContext& context, const admin::SnapshotRequest& request) {
   const auto remove = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    SW_RETURN_IF_ERROR(ValidateName("snapshot", request.snapshot()));
+    SW_RETURN_IF_ERROR(CheckNotExported(context, request.name(), request.snapshot()));
     transaction.events.push_back(MakeSnapshotEvent(context, "snapshot_deleted", request));
     return RemoveNamedSnapshot(volume, request.snapshot(), GetUnixMilliseconds());
   };
@@ -283,7 +292,7 @@ absl::StatusOr<admin::ListSnapshotsReply> ListSnapshots(const ControllerContext&
         reply.set_next_page_token(MakePageToken(reply.snapshots(page_size - 1)));
         return reply;
       }
-      *reply.add_snapshots() = std::move(snapshot);
+      DescribeExports(context, *reply.add_snapshots() = std::move(snapshot));
     }
   }
   return reply;

@@ -7,6 +7,10 @@
 // copies and runs the reverts.
 namespace sidewinder {
 
+// Below the time that a client waits for one controller.
+inline constexpr Duration kSnapshotCutTimeout = 20s;
+inline constexpr Duration kSnapshotRetryInterval = 100ms;
+
 absl::StatusOr<pb::admin::Snapshot> CreateSnapshot(const ControllerContext& context,
                                                    const pb::admin::SnapshotRequest& request);
 absl::Status DeleteSnapshot(const ControllerContext& context, const pb::admin::SnapshotRequest& request);
@@ -16,6 +20,17 @@ absl::StatusOr<pb::admin::Snapshot> GetSnapshot(const ControllerContext& context
                                                 const pb::admin::SnapshotRequest& request);
 absl::StatusOr<pb::admin::ListSnapshotsReply> ListSnapshots(const ControllerContext& context,
                                                             const pb::admin::ListSnapshotsRequest& request);
+
+// Adds the pending snapshot of `request` unless it is refused, and gives a volume without an owner one.
+absl::Status StoreSnapshotRequest(const ControllerContext& context, const pb::admin::SnapshotRequest& request,
+                                  pb::VolumeRecord& volume, Transaction& transaction);
+// Checks the space, delivers the assignment of a repair owner, and returns the request for the owner of
+// `volume`.
+absl::StatusOr<pb::CreateSnapshotRequest> PrepareCut(const ControllerContext& context,
+                                                     pb::SnapshotRecord snapshot, pb::VolumeRecord& volume);
+absl::StatusOr<pb::admin::Snapshot> DescribeNamedSnapshot(const ControllerContext& context,
+                                                          const pb::VolumeRecord& volume,
+                                                          const std::string& name);
 
 // Adds an event for each snapshot that the volume of `transaction` has, and `previous` lacks.
 void AddSnapshotCreationEvents(const ControllerContext& context, const pb::SnapshotCatalog& previous,

@@ -103,7 +103,8 @@ absl::StatusOr<Reservation> ReserveCloneReplica(const ControllerContext& context
 // Adds to `layout` a replica on each of `parents` whose server creates it. Fails if none does.
 absl::StatusOr<std::vector<Reservation>> CreateCloneReplicas(const ControllerContext& context,
                                                              const std::vector<CloneParent>& parents,
-                                                             pb::VolumeLayout& layout) {
+                                                             pb::VolumeLayout& layout,
+                                                             Duration timeout = NodeClient::kCommandTimeout) {
   pb::VolumeLayout planned = layout;
   std::vector<Reservation> reservations;
   for (const CloneParent& parent : parents) {
@@ -111,12 +112,13 @@ absl::StatusOr<std::vector<Reservation>> CreateCloneReplicas(const ControllerCon
     replica.set_replica_id(GenerateId(GetThreadRandom()));
     replica.clear_retiring();
     replica.clear_is_replaced_for_outage();
+    if (layout.has_export_source()) continue;
     SW_ASSIGN_OR_RETURN(reservations.emplace_back(), ReserveCloneReplica(context, planned, replica));
   }
   std::vector<absl::Status> statuses(parents.size());
   RunInParallel(parents.size(), kMaxReplicaCount, [&](size_t index) {
     statuses[index] = context.nodes.CreateReplica(planned, planned.replicas(static_cast<int>(index)),
-                                                  /*is_replacement=*/false, parents[index]);
+                                                  /*is_replacement=*/false, parents[index], timeout);
   });
   for (int index = 0; index < planned.replicas_size(); ++index) {
     if (statuses[index].ok()) {
@@ -192,6 +194,23 @@ absl::StatusOr<pb::admin::Volume> CloneVolume(const ControllerContext& context,
     SW_ASSIGN_OR_RETURN(volume, CloneRequestedSource(context, request));
   }
   return DescribeUpdatedVolume(context, *volume);
+}
+
+absl::StatusOr<pb::VolumeRecord> CreateExportVolume(const ControllerContext& context, pb::VolumeLayout layout,
+                                                    const pb::VolumeRecord& source,
+                                                    const pb::SnapshotRecord& snapshot,
+                                                    const EventFields& event) {
+  std::vector<CloneParent> parents;
+  SW_RETURN_IF_ERROR(context.cache.ReadIndex([&](const FleetIndex& index) {
+    parents = SelectSeparateParents(RankCloneParents(context, index, source, snapshot, /*size_bytes=*/0),
+                                    GetReplicaCount(layout), index.topology());
+    return parents.empty() ? CheckParents(parents, source, snapshot, index.topology()) : absl::OkStatus();
+  }));
+  // One replica is enough, so a server that has just frozen is given up early, unless none is faster.
+  constexpr Duration kFirstCreationTimeout = 1500ms;
+  if (!CreateCloneReplicas(context, parents, layout, kFirstCreationTimeout).ok())
+    SW_RETURN_IF_ERROR(CreateCloneReplicas(context, parents, layout).status());
+  return CommitVolume(context, layout, /*request_id=*/0, event, /*has_data=*/true);
 }
 
 absl::Status ExecuteCopyVolumeStep(const ControllerContext& context, const CopyVolumeStep& step) {

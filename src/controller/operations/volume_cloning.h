@@ -10,6 +10,12 @@ namespace sidewinder {
 absl::StatusOr<pb::admin::Volume> CloneVolume(const ControllerContext& context,
                                               const pb::admin::CloneVolumeRequest& request);
 
+// Creates the export volume of `snapshot` with `layout`, which has no replicas. Needs no space on the disks.
+absl::StatusOr<pb::VolumeRecord> CreateExportVolume(const ControllerContext& context, pb::VolumeLayout layout,
+                                                    const pb::VolumeRecord& source,
+                                                    const pb::SnapshotRecord& snapshot,
+                                                    const EventFields& event);
+
 absl::Status ExecuteCopyVolumeStep(const ControllerContext& context, const CopyVolumeStep& step);
 
 }  // namespace sidewinder

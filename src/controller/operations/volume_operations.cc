@@ -10,6 +10,7 @@
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/request_history.h"
 #include "controller/operations/restore_operations.h"
+#include "controller/operations/snapshot_exports.h"
 #include "policy/etcd_restart.h"
 #include "policy/layout_changes.h"
 #include "policy/maintenance.h"
@@ -182,7 +183,9 @@ absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteV
 
 absl::Status DeleteVolumeAndSnapshots(const ControllerContext& context,
                                       const admin::DeleteVolumeRequest& request) {
-  return DeleteVolumeIf(context, request, [](const pb::VolumeRecord&) { return absl::OkStatus(); });
+  return DeleteVolumeIf(context, request, [&](const pb::VolumeRecord&) {
+    return CheckNotExported(context, request.name(), /*snapshot=*/"");
+  });
 }
 
 absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,

@@ -21,6 +21,10 @@ class RecordStore {
   absl::StatusOr<pb::VolumeRecord> UpdateVolume(const std::string& name, const VolumeMutation& mutate);
   // Also fails with NotFound if the name now belongs to another volume.
   absl::StatusOr<pb::VolumeRecord> UpdateVolume(const pb::VolumeLayout& layout, const VolumeMutation& mutate);
+  // Applies `mutate` to each of the distinct volumes `names`, and commits all changes or none. It may add
+  // only events to the transaction. etcd's limit of 128 operations includes them.
+  absl::StatusOr<std::vector<pb::VolumeRecord>> UpdateVolumes(const std::vector<std::string>& names,
+                                                              const VolumeMutation& mutate);
   absl::StatusOr<pb::ServerRecord> UpdateServer(const std::string& name, const ServerMutation& mutate);
 
   // See CommitOperations.
@@ -29,6 +33,10 @@ class RecordStore {
   void RecordEvent(const pb::Event& event);
 
  private:
+  // Applies `mutate` if the value of `transaction` is a verified volume.
+  absl::Status MutateVolume(const std::string& name, const VolumeMutation& mutate,
+                            Transaction& transaction) const;
+
   EtcdClient& client_;
   const FleetCache& cache_;
 };

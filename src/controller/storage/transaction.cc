@@ -67,6 +67,18 @@ absl::StatusOr<Transaction> CommitMutation(EtcdClient& client, const std::string
       fmt::format("etcd key {} changed {} times during one update", key, kMaxConflictCount));
 }
 
+absl::StatusOr<Transaction> AppendMutation(const std::string& key, const etcd::KeyValue& entry,
+                                           const Mutation& mutate, etcd::TxnRequest& request) {
+  Transaction transaction;
+  if (entry.mod_revision() != 0) {
+    SW_ASSIGN_OR_RETURN(transaction.value, DecodeValue(key, entry.value()));
+  }
+  SW_RETURN_IF_ERROR(mutate(transaction));
+  *request.add_compare() = MakeConditionalRequest(key, entry.mod_revision()).compare(0);
+  AddChanges(key, entry.value(), transaction, request);
+  return transaction;
+}
+
 absl::StatusOr<int64_t> CommitOperations(EtcdClient& client, std::span<const etcd::RequestOp> operations) {
   int64_t revision = 0;
   while (!operations.empty()) {

@@ -29,6 +29,11 @@ using Mutation = std::function<absl::Status(Transaction&)>;
 absl::StatusOr<Transaction> CommitMutation(EtcdClient& client, const std::string& key,
                                            etcd::KeyValue expected_entry, const Mutation& mutate);
 
+// Applies `mutate` to `entry`, and adds the change to `request`, on the condition that `key` still has that
+// entry.
+absl::StatusOr<Transaction> AppendMutation(const std::string& key, const etcd::KeyValue& entry,
+                                           const Mutation& mutate, etcd::TxnRequest& request);
+
 // Applies unconditional operations on distinct keys, in several transactions if there are many. Returns the
 // last revision.
 absl::StatusOr<int64_t> CommitOperations(EtcdClient& client, std::span<const etcd::RequestOp> operations);

@@ -1,1 +1,1 @@
-sidewinder_add_library(nbd DEPENDS sidewinder_base spdlog::spdlog TEST_DEPENDS sidewinder_simulated)
+sidewinder_add_library(nbd DEPENDS sidewinder_base sidewinder_protocol spdlog::spdlog TEST_DEPENDS sidewinder_simulated)

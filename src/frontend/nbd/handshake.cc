@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/status_macros.h"
+#include "protocol/export_volume.h"
 
 namespace sidewinder::nbd {
 namespace {
@@ -111,7 +112,7 @@ absl::Status Handshake::HandleExportName() {
   SW_RETURN_IF_ERROR(CheckExportName(option_data_));
   connection_.SendCopy(AsBytes(DescribeExport()));
   if ((client_flags_ & kNoZeroesFlag) == 0) connection_.SendCopy(std::array<uint8_t, 124>{});
-  outcome_ = Outcome::kTransmission;
+  StartTransmission(option_data_);
   return absl::OkStatus();
 }
 
@@ -154,38 +155,52 @@ absl::Status Handshake::AnswerInfo() {
             AsBytes(BlockSizeInfo{.minimum_size = kSectorSize,
                                   .preferred_size = kBlockSize,
                                   .maximum_payload_size = BlockDevice::kMaxTransferSize}));
-  if (option_header_.option == Option::kGo) outcome_ = Outcome::kTransmission;
+  if (option_header_.option == Option::kGo) StartTransmission(name);
   return absl::OkStatus();
 }
 
 absl::Status Handshake::AnswerMetaContext() {
   const bool is_list = option_header_.option == Option::kListMetaContext;
   if (!is_list) {
-    has_allocation_context_ = false;  // A failed selection also replaces the previous one.
+    contexts_ = {};  // A failed selection also replaces the previous one.
     if (!has_structured_replies_) return absl::InvalidArgumentError("structured replies are not negotiated");
   }
 
   OptionReader reader(option_data_);
   const std::string_view name = reader.ReadString();
   const auto query_count = reader.ReadInteger<uint32_t>();
-  bool is_matched = is_list && query_count == 0;
-  for (uint32_t index = 0; index < query_count && !reader.is_truncated(); ++index) {
-    const std::string_view query = reader.ReadString();
-    is_matched |= query == kAllocationContextName || (is_list && query == "base:");
-  }
+  std::vector<std::string_view> queries;
+  for (uint32_t index = 0; index < query_count && !reader.is_truncated(); ++index)
+    queries.push_back(reader.ReadString());
   SW_RETURN_IF_ERROR(reader.CheckFullyRead());
   SW_RETURN_IF_ERROR(CheckExportName(name));
 
-  if (is_matched) {
-    SendReply(OptionReplyType::kMetaContext, AsBytes(Be32(is_list ? 0 : kAllocationContextId)),
-              kAllocationContextName);
-    has_allocation_context_ |= !is_list;
+  // Returns whether the client has selected the context.
+  const auto offer_context = [&](std::string_view context, uint32_t context_id) {
+    const auto matches = [&](std::string_view query) {
+      return query == context || (is_list && query.ends_with(':') && context.starts_with(query));
+    };
+    if (!(is_list && queries.empty()) && std::ranges::none_of(queries, matches)) return false;
+    SendReply(OptionReplyType::kMetaContext, AsBytes(Be32(is_list ? 0 : context_id)), context);
+    return !is_list;
+  };
+  contexts_.has_allocation |= offer_context(kAllocationContextName, kAllocationContextId);
+  if (const std::string_view base = device_.GetChangeBase(); !base.empty()) {
+    contexts_.has_dirty_bitmap |=
+        offer_context(fmt::format("{}{}", kDirtyBitmapContextPrefix, base), kDirtyBitmapContextId);
   }
   return absl::OkStatus();
 }
 
+void Handshake::StartTransmission(std::string_view name) {
+  contexts_.is_changes_export = name == kChangesExportName && !device_.GetChangeBase().empty();
+  outcome_ = Outcome::kTransmission;
+}
+
 absl::Status Handshake::CheckExportName(std::string_view name) const {
-  if (name.empty() || name == export_name_) return absl::OkStatus();
+  if (name.empty() || name == export_name_ ||
+      (name == kChangesExportName && !device_.GetChangeBase().empty()))
+    return absl::OkStatus();
   return absl::NotFoundError(fmt::format("this socket serves only export_name={}", export_name_));
 }
 
@@ -193,6 +208,7 @@ ExportDescription Handshake::DescribeExport() const {
   // Multi-conn is safe because every acknowledged write is durable and no connection has a cache.
   uint16_t flags =
       kHasFlags | kSendFlush | kSendFua | kSendTrim | kSendWriteZeroes | kCanMultiConn | kSendFastZero;
+  if (device_.IsReadOnly()) flags = kHasFlags | kReadOnly | kCanMultiConn;
   if (has_structured_replies_) flags |= kSendDontFragment;
   return {.size = device_.GetSize(), .transmission_flags = flags};
 }

@@ -5,7 +5,7 @@
 #include "base/block_device.h"
 #include "base/message_assembler.h"
 #include "base/network.h"
-#include "frontend/nbd/nbd_protocol.h"
+#include "frontend/nbd/block_status.h"
 
 namespace sidewinder::nbd {
 
@@ -14,14 +14,15 @@ class Handshake {
  public:
   enum class Outcome { kIncomplete, kTransmission, kAborted };
 
-  // Sends the greeting. A client selects the export by `export_name` or by the empty name.
+  // Sends the greeting. A client selects the export by `export_name` or by the empty name. A device with a
+  // change base also has kChangesExportName.
   Handshake(Connection& connection, std::string_view export_name, const BlockDevice& device);
 
   // Consumes `input` up to the end of the handshake. After an error the connection must be closed.
   absl::StatusOr<Outcome> ConsumeBytes(std::span<const uint8_t>& input);
 
   bool has_structured_replies() const { return has_structured_replies_; }
-  bool has_allocation_context() const { return has_allocation_context_; }
+  ContextSelection contexts() const { return contexts_; }
 
  private:
   enum class Message { kClientFlags, kOptionHeader, kOptionData };
@@ -37,6 +38,7 @@ class Handshake {
   absl::Status AnswerMetaContext();
 
   absl::Status CheckExportName(std::string_view name) const;
+  void StartTransmission(std::string_view name);
   ExportDescription DescribeExport() const;
   void SendReply(OptionReplyType type, std::span<const uint8_t> prefix = {}, std::string_view text = {});
 
@@ -53,7 +55,7 @@ class Handshake {
 
   Outcome outcome_ = Outcome::kIncomplete;
   bool has_structured_replies_ = false;
-  bool has_allocation_context_ = false;
+  ContextSelection contexts_;
 };
 
 }  // namespace sidewinder::nbd

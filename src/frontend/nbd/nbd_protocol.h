@@ -113,6 +113,7 @@ struct BlockSizeInfo {
 
 // Transmission flags.
 inline constexpr uint16_t kHasFlags = 1 << 0;
+inline constexpr uint16_t kReadOnly = 1 << 1;
 inline constexpr uint16_t kSendFlush = 1 << 2;
 inline constexpr uint16_t kSendFua = 1 << 3;
 inline constexpr uint16_t kSendTrim = 1 << 5;
@@ -123,6 +124,9 @@ inline constexpr uint16_t kSendFastZero = 1 << 11;
 
 inline constexpr std::string_view kAllocationContextName = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;
+// QEMU's namespace, from its docs/interop/nbd.txt. The bitmap's name follows.
+inline constexpr std::string_view kDirtyBitmapContextPrefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kDirtyBitmapContextId = 2;
 
 // Transmission phase.
 
@@ -173,9 +177,11 @@ struct SimpleReply {
   Be64 cookie;
 };
 
+inline constexpr uint16_t kDoneFlag = 1;  // On the last chunk of a reply.
+
 struct ChunkHeader {
   Be32 magic = 0x668e33ef;
-  Be16 flags = 1;  // NBD_REPLY_FLAG_DONE: every reply is one chunk.
+  Be16 flags = kDoneFlag;
   BigEndian<ChunkType> type;
   Be64 cookie;
   Be32 length;
@@ -187,7 +193,9 @@ struct ErrorPrefix {
   Be16 message_length;
 };
 
+inline constexpr uint32_t kHoleState = 1;
 inline constexpr uint32_t kHoleAndZeroState = 3;
+inline constexpr uint32_t kDirtyState = 1;
 
 struct ExtentDescriptor {
   Be32 length;

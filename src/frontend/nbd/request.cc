@@ -8,7 +8,6 @@
 namespace sidewinder::nbd {
 namespace {
 
-constexpr size_t kMaxExtentCount = 8192;
 constexpr size_t kMaxMessageLength = 256;
 
 absl::Status ValidateFlags(const Request& request) {
@@ -55,11 +54,12 @@ Error GetError(const absl::Status& status) {
 // The caller sends `remaining_size` more bytes.
 template <typename Prefix>
 void SendChunkStart(Connection& connection, const Request& request, ChunkType type, Prefix prefix,
-                    size_t remaining_size) {
+                    size_t remaining_size, uint16_t flags = kDoneFlag) {
   const struct {
     ChunkHeader header;
     Prefix prefix;
-  } start{{.type = type, .cookie = request.cookie, .length = sizeof(prefix) + remaining_size}, prefix};
+  } start{{.flags = flags, .type = type, .cookie = request.cookie, .length = sizeof(prefix) + remaining_size},
+          prefix};
   connection.SendCopy(AsBytes(start));
 }
 
@@ -76,10 +76,10 @@ Request DecodeRequest(const RequestHeader& header, bool has_structured_replies) 
           .range = {header.offset, header.length}};
 }
 
-absl::Status ValidateRequest(const Request& request, uint64_t device_size, bool has_allocation_context) {
+absl::Status ValidateRequest(const Request& request, const BlockDevice& device, ContextSelection contexts) {
   SW_RETURN_IF_ERROR(ValidateFlags(request));
   const auto [offset, length] = request.range;
-  if (!request.range.FitsIn(device_size)) {
+  if (const uint64_t device_size = device.GetSize(); !request.range.FitsIn(device_size)) {
     const bool is_write = request.command == Command::kWrite || request.command == Command::kWriteZeroes;
     return {is_write ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kInvalidArgument,
             fmt::format("offset={} length={} exceeds size={}", offset, length, device_size)};
@@ -92,8 +92,8 @@ absl::Status ValidateRequest(const Request& request, uint64_t device_size, bool 
     return absl::InvalidArgumentError(
         fmt::format("length={} exceeds {}", length, BlockDevice::kMaxTransferSize));
   }
-  if (request.command == Command::kBlockStatus && (!has_allocation_context || length == 0)) {
-    return absl::InvalidArgumentError("block status requires the base:allocation context and length > 0");
+  if (request.command == Command::kBlockStatus && (contexts.IsEmpty() || length == 0)) {
+    return absl::InvalidArgumentError("block status requires a metadata context and length > 0");
   }
   return absl::OkStatus();
 }
@@ -126,25 +126,29 @@ void SendReadReply(Connection& connection, const Request& request, BufferList da
   for (Buffer& buffer : data) connection.Send(std::move(buffer));
 }
 
-uint64_t SendBlockStatusReply(Connection& connection, const Request& request,
-                              const std::vector<ByteRange>& allocated_ranges) {
-  const size_t max_extent_count = (request.flags & kRequestOneFlag) != 0 ? 1 : kMaxExtentCount;
-  std::vector<ExtentDescriptor> extents;
-  uint64_t offset = request.range.offset;
-  const auto append_extent = [&](uint64_t end_offset, uint32_t state) {
-    if (end_offset <= offset || extents.size() == max_extent_count) return;
-    extents.push_back({.length = end_offset - std::exchange(offset, end_offset), .state = state});
+uint64_t SendBlockStatusReply(Connection& connection, const Request& request, ContextSelection contexts,
+                              BlockStatus status) {
+  const size_t max_count = (request.flags & kRequestOneFlag) != 0
+                               ? 1
+                               : kMaxExtentCount / (contexts.has_allocation + contexts.has_dirty_bitmap);
+  uint64_t described_length = request.range.length;
+  const auto send_chunk = [&](uint32_t context_id, const std::vector<ExtentDescriptor>& extents,
+                              uint16_t flags) {
+    const size_t size = extents.size() * sizeof(ExtentDescriptor);
+    SendChunkStart(connection, request, ChunkType::kBlockStatus, Be32(context_id), size, flags);
+    connection.SendCopy({reinterpret_cast<const uint8_t*>(extents.data()), size});
+    uint64_t length = 0;
+    for (const ExtentDescriptor& extent : extents) length += extent.length;
+    described_length = std::min(described_length, length);
   };
-  for (const ByteRange range : allocated_ranges) {
-    append_extent(range.offset, kHoleAndZeroState);
-    append_extent(range.end(), 0);
+  if (contexts.has_dirty_bitmap) {
+    send_chunk(kDirtyBitmapContextId, DescribeDirtyBitmap(status, request.range, max_count),
+               contexts.has_allocation ? 0 : kDoneFlag);
   }
-  append_extent(request.range.end(), kHoleAndZeroState);
-
-  const size_t size = extents.size() * sizeof(ExtentDescriptor);
-  SendChunkStart(connection, request, ChunkType::kBlockStatus, Be32(kAllocationContextId), size);
-  connection.SendCopy({reinterpret_cast<const uint8_t*>(extents.data()), size});
-  return offset - request.range.offset;
+  if (!contexts.is_changes_export) status.changed_ranges = {request.range};
+  if (contexts.has_allocation)
+    send_chunk(kAllocationContextId, DescribeAllocation(status, request.range, max_count), kDoneFlag);
+  return described_length;
 }
 
 }  // namespace sidewinder::nbd

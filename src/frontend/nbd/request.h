@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/network.h"
-#include "frontend/nbd/nbd_protocol.h"
+#include "frontend/nbd/block_status.h"
 
 // Validation of transmission requests, and encoding of their replies.
 namespace sidewinder::nbd {
@@ -19,7 +19,7 @@ struct Request {
 Request DecodeRequest(const RequestHeader& header, bool has_structured_replies);
 
 // A request that passes meets the preconditions of BlockDevice, except that its range may be empty.
-absl::Status ValidateRequest(const Request& request, uint64_t device_size, bool has_allocation_context);
+absl::Status ValidateRequest(const Request& request, const BlockDevice& device, ContextSelection contexts);
 
 // Returns the size of the payload of `request` or of its largest reply.
 uint64_t GetBufferSize(const Request& request);
@@ -27,8 +27,8 @@ uint64_t GetBufferSize(const Request& request);
 // Sends an error, or a success without a payload.
 void SendStatusReply(Connection& connection, const Request& request, const absl::Status& status);
 void SendReadReply(Connection& connection, const Request& request, BufferList data);
-// Returns the length that the reply describes.
-uint64_t SendBlockStatusReply(Connection& connection, const Request& request,
-                              const std::vector<ByteRange>& allocated_ranges);
+// Returns the length that the reply describes in all `contexts`.
+uint64_t SendBlockStatusReply(Connection& connection, const Request& request, ContextSelection contexts,
+                              BlockStatus status);
 
 }  // namespace sidewinder::nbd

@@ -13,6 +13,10 @@ constexpr Duration kLastCopyTimeout = 1s;
 // A write's reply does not wake the mirror.
 constexpr Duration kCutPollInterval = 5ms;
 
+absl::Status MakeUnequalReplicasError() {
+  return absl::UnavailableError("the volume's replicas are being reconciled, or none accepts writes");
+}
+
 }  // namespace
 
 void SnapshotCutter::CreateSnapshot(pb::SnapshotDescription description,
@@ -91,8 +95,7 @@ bool SnapshotCutter::TryStartCut(Cut& cut) {
   const ReplicaMask recipient_mask = has_running_twin ? 0 : SelectRecipients();
   absl::Status error = CheckPreconditions(cut.description);
   if (recipient_mask == 0 && context_.clock.CheckDeadline(cut.deadline))
-    error.Update(
-        absl::UnavailableError("the volume's replicas are being reconciled, or none accepts writes"));
+    error.Update(MakeUnequalReplicasError());
   if (!error.ok()) {
     cut.callback(error);
     return true;
@@ -102,12 +105,40 @@ bool SnapshotCutter::TryStartCut(Cut& cut) {
     context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
     return false;
   }
+  StartCut(cut, recipient_mask);
+  return false;
+}
+
+absl::Status SnapshotCutter::CheckImmediateCut() const {
+  if (SelectRecipients() == 0) return MakeUnequalReplicasError();
+  return CheckPreconditions(pb::SnapshotDescription());
+}
+
+void SnapshotCutter::StartTentativeCut(pb::SnapshotDescription description,
+                                       ResultCallback<pb::CreateSnapshotReply> callback) {
+  cuts_.push_back({.description = std::move(description),
+                   .callback = std::move(callback),
+                   .deadline = context_.environment.loop.GetTime() + kCutTimeout,
+                   .decision = Decision::kTentative});
+  StartCut(cuts_.back(), SelectRecipients());
+  context_.clock.WakeNow();
+}
+
+void SnapshotCutter::DecideCut(uint64_t request_id, bool is_accepted) {
+  for (Cut& cut : cuts_) {
+    if (cut.decision != Decision::kTentative || cut.description.request_id() != request_id) continue;
+    cut.decision = is_accepted ? Decision::kAccepted : Decision::kRejected;
+    if (!is_accepted) cut.callback = nullptr;
+    context_.clock.WakeNow();
+  }
+}
+
+void SnapshotCutter::StartCut(Cut& cut, ReplicaMask recipient_mask) {
   cut.description.set_snapshot_id(std::max<SnapshotId>(context_.environment.loop.GenerateRandom(), 1));
   cut.description.set_size_bytes(context_.layout().size_bytes());
   cut.description.set_generation(context_.attach.fence().generation());
   cut.description.set_write_sequence(context_.writes.last_sequence());
   for (Replica* replica : context_.replicas.Select(recipient_mask)) SendSeal(cut, *replica);
-  return false;
 }
 
 void SnapshotCutter::SendSeal(Cut& cut, Replica& replica) {
@@ -124,9 +155,10 @@ void SnapshotCutter::SendSeal(Cut& cut, Replica& replica) {
 
 void SnapshotCutter::AdvanceCopy(Cut& cut, Copy& copy) {
   if (copy.state != CopyState::kSealed && copy.state != CopyState::kRejected) return;
+  if (cut.decision == Decision::kTentative) return;
   const SnapshotId snapshot_id = cut.description.snapshot_id();
   Replica* replica = copy.stream.FindReplica(context_.replicas);
-  if (replica == nullptr || copy.state == CopyState::kRejected ||
+  if (replica == nullptr || copy.state == CopyState::kRejected || cut.decision == Decision::kRejected ||
       replica->write_failure_count() != copy.write_failure_count) {
     CountRareBranch("snapshot.copy_abandoned");
     copy.state = CopyState::kFailed;

@@ -17,6 +17,13 @@ class SnapshotCutter {
 
   // As HostService.CreateSnapshot. `callback` may run inside the call.
   void CreateSnapshot(pb::SnapshotDescription description, ResultCallback<pb::CreateSnapshotReply> callback);
+  // Returns Unavailable if a cut would have to wait, and FailedPrecondition if it would be refused.
+  absl::Status CheckImmediateCut() const;
+  // Cuts inside the call, and confirms no copy before DecideCut. Requires that CheckImmediateCut succeeds.
+  void StartTentativeCut(pb::SnapshotDescription description,
+                         ResultCallback<pb::CreateSnapshotReply> callback);
+  // A rejection drops the cut's callback, and deletes its copies. Does nothing without such a tentative cut.
+  void DecideCut(uint64_t request_id, bool is_accepted);
   void Advance();
   void FailCuts(const absl::Status& error);
 
@@ -26,6 +33,7 @@ class SnapshotCutter {
 
  private:
   enum class CopyState { kSealing, kSealed, kRejected, kConfirming, kConfirmed, kFailed };
+  enum class Decision { kAccepted, kTentative, kRejected };
   struct Copy {
     StreamHandle stream;
     uint64_t write_failure_count;  // The replica's, at the cut.
@@ -37,6 +45,7 @@ class SnapshotCutter {
     MonotonicTime deadline;
     std::list<Copy> copies;  // Empty until the cut.
     absl::Status error;      // Of the first copy that failed.
+    Decision decision = Decision::kAccepted;
   };
 
   // These three return true once the cut is finished.
@@ -46,6 +55,7 @@ class SnapshotCutter {
   absl::Status CheckPreconditions(const pb::SnapshotDescription& description) const;
   // Returns the replicas that are equal once the pending writes have succeeded.
   ReplicaMask SelectRecipients() const;
+  void StartCut(Cut& cut, ReplicaMask recipient_mask);
   void SendSeal(Cut& cut, Replica& replica);
   void AdvanceCopy(Cut& cut, Copy& copy);
 

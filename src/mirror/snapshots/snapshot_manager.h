@@ -15,6 +15,7 @@ class SnapshotManager {
 
   SnapshotInventory& inventory() { return inventory_; }
   SnapshotCutter& cutter() { return cutter_; }
+  const SnapshotCutter& cutter() const { return cutter_; }
   Reverter& reverter() { return reverter_; }
 
   // Requires a mirror that serves.

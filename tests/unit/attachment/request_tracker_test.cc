@@ -42,6 +42,22 @@ TEST_F(RequestTrackerTest, ReportsAgeOfOldestOutstandingRequest) {
   EXPECT_EQ(tracker.GetOldestWait(), 1s);
 }
 
+TEST_F(RequestTrackerTest, HoldsCompletionsUntilReleaseOrTimeout) {
+  int completed_count = 0;
+  for (const bool times_out : {false, true}) {
+    tracker.HoldCompletions(4ms);
+    tracker.Read({0, 512}, [&](auto) { ++completed_count; });
+    tracker.WriteZeroes({0, 512}, [&](auto) { ++completed_count; });
+    device.CompleteRequests();
+    scheduler.RunFor(3ms);
+    EXPECT_TRUE(completed_count == 0 && !tracker.IsIdle());
+    if (times_out) scheduler.RunFor(2ms);
+    EXPECT_EQ(completed_count, times_out ? 2 : 0);
+    EXPECT_EQ(tracker.ReleaseCompletions(), !times_out);
+    EXPECT_EQ(std::exchange(completed_count, 0), 2);
+  }
+}
+
 TEST_F(RequestTrackerTest, HoldsAbortedRequest) {
   absl::Status write_status;
   tracker.WriteZeroes({0, 512}, [&](const absl::Status& status) { write_status = status; });

@@ -288,6 +288,24 @@ TEST_F(SnapshotScenario, RevertSurvivesHostPowerLossAndKeepsLaterSnapshots) {
   ExpectEqualReplicas();
 }
 
+TEST_F(SnapshotScenario, RejectedCutIsNeverConfirmed) {
+  Write();
+  Attachment& attachment = world_.FindOwner(kVolumeId)->product();
+  pb::SnapshotDescription description;
+  description.set_request_id(7);
+  ASSERT_EQ(attachment.StartTentativeCut(description, 4ms, [](auto) { ADD_FAILURE(); }), absl::OkStatus());
+  Write();
+  world_.RunFor(3s);
+  EXPECT_FALSE(attachment.ReleaseCompletions());
+  const auto get_summary = [&] { return GetDiskReport(world_.FindServer("server0")).snapshots(); };
+  ASSERT_EQ(get_summary().snapshot_count(), 1);
+  EXPECT_EQ(get_summary().incomplete_counts(0), 1);
+  attachment.DecideCut(7, /*is_accepted=*/false);
+  EXPECT_TRUE(world_.WaitUntil([&] { return get_summary().snapshot_count() == 0; }));
+  ExpectCompleteCopies();
+  ExpectEqualReplicas();
+}
+
 TEST_F(SnapshotScenario, VolumeWithGuestIsNotReverted) {
   pb::RevertAttachmentRequest request;
   request.set_snapshot_id(CreateSnapshot());
