@@ -15,7 +15,7 @@ In a profile, the handshake threads took half of the host's time and 43% of all 
 | Open the waiting guests' volumes first | Not built. It helps no host whose guests are all active. |
 | **An external pre-shared key from the exporter of a full handshake** | No message changes, and a server that lacks the key, or an old one, continues with certificates. |
 
-The key lasts 10 s and is never renewed by a resumed handshake, so an expired certificate is accepted for at most that much longer. Each handshake still has its own key exchange.
+The key lasts 10 s and is never renewed by a resumed handshake. At first an expired certificate was accepted for that much longer, as an independent model tester objected; now a chain that expires within the key's lifetime gets no key. Each handshake still has its own key exchange.
 
 ## Result
 

@@ -4,12 +4,27 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <chrono>
 #include <system_error>
 
 #include "absl/strings/str_split.h"
 #include "base/check.h"
 
 namespace sidewinder {
+namespace {
+
+// A resumed handshake verifies no certificate, so none may expire while its key can still be used.
+bool IsChainValidForKeyLifetime(const SSL& ssl) {
+  time_t key_expiry_time = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()) +
+                           ResumptionCache::kKeyLifetime / 1s + 1;
+  const STACK_OF(X509)* const chain = SSL_get0_verified_chain(&ssl);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    if (X509_cmp_time(X509_get0_notAfter(sk_X509_value(chain, index)), &key_expiry_time) <= 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 std::string TakeOpenSslError() {
   const auto error = ERR_get_error();
@@ -27,6 +42,8 @@ void TlsSession::ConfigureContext(SSL_CTX& context) {
   SW_CHECK(SSL_CTX_set_num_tickets(&context, 0) == 1);
   // The system configuration may enable kernel TLS, which would encrypt again with the same key and nonces.
   SSL_CTX_clear_options(&context, SSL_OP_ENABLE_KTLS);
+  // It may also allow a resumption without a key exchange, which has no forward secrecy.
+  SSL_CTX_clear_options(&context, SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_set_keylog_callback(&context, StoreSecret);
 }
 
@@ -68,7 +85,7 @@ PeerCertificate TlsSession::GetPeer() const {
 }
 
 void TlsSession::StoreResumptionKey() {
-  if (resumption_.cache == nullptr || IsResumed()) return;
+  if (resumption_.cache == nullptr || IsResumed() || !IsChainValidForKeyLifetime(*ssl_)) return;
   constexpr std::string_view kLabel = "EXPERIMENTAL sidewinder resumption";
   ResumptionKey key{.peer = GetPeer()};
   std::array<uint8_t, 2 * sizeof(key.secret)> bytes{};

@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <openssl/pem.h>
 #include <sys/socket.h>
 
 #include "base/check.h"
@@ -8,6 +9,21 @@
 
 namespace sidewinder {
 namespace {
+
+// Signs the certificate at `path` again, with the key of the CA in its directory.
+void SetRemainingLifetime(const std::filesystem::path& path, Duration lifetime) {
+  const auto open_file = [](const std::filesystem::path& file_path, const char* mode) {
+    return std::shared_ptr<BIO>(BIO_new_file(file_path.c_str(), mode), BIO_free);
+  };
+  const std::shared_ptr<X509> certificate(
+      PEM_read_bio_X509(open_file(path, "r").get(), nullptr, nullptr, nullptr), X509_free);
+  const std::shared_ptr<EVP_PKEY> key(
+      PEM_read_bio_PrivateKey(open_file(path.parent_path() / "ca.key", "r").get(), nullptr, nullptr, nullptr),
+      EVP_PKEY_free);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), lifetime / 1s);
+  SW_CHECK(X509_sign(certificate.get(), key.get(), EVP_sha256()) > 0 &&
+           PEM_write_bio_X509(open_file(path, "w").get(), certificate.get()) == 1);
+}
 
 class TlsResumptionTest : public testing::Test {
  protected:
@@ -58,6 +74,17 @@ TEST_F(TlsResumptionTest, ChangedCredentialsOfEitherSideEndTheKey) {
     const std::filesystem::path copy_path = files.certificate.string() + ".new";
     std::filesystem::copy_file(files.certificate, copy_path);
     std::filesystem::rename(copy_path, files.certificate);
+    EXPECT_FALSE(RunHandshake());
+    EXPECT_TRUE(RunHandshake());
+  }
+}
+
+TEST_F(TlsResumptionTest, NoKeyOutlastsACertificateOrTheCa) {
+  for (const auto& path : {host_files_.certificate, server_files_.certificate, host_files_.ca_certificate}) {
+    SetRemainingLifetime(path, ResumptionCache::kKeyLifetime);
+    EXPECT_FALSE(RunHandshake());
+    EXPECT_FALSE(RunHandshake()) << path;
+    SetRemainingLifetime(path, 3600s);
     EXPECT_FALSE(RunHandshake());
     EXPECT_TRUE(RunHandshake());
   }
