@@ -70,8 +70,9 @@ build_with_profile() {
 
 # Makes the .deb files of the CMake preset $1.
 create_packages() {
-  rm -f "build/$1"/sidewinder{,-openstack}_*.deb
+  rm -f "build/$1"/sidewinder{,-kernel-nbd,-openstack}_*.deb
   cpack --config "build/$1/CPackConfig.cmake" -B "build/$1"
+  packaging/kernel_nbd/create_package.sh "build/$1/bin/sidewinder" "build/$1"
   packaging/openstack/create_package.sh "build/$1/bin/sidewinder" "build/$1"
 }
 
@@ -91,7 +92,7 @@ run_lint_stage() {
   list_sources -name '*.cc' -o -name '*.h' | xargs -0 -n 32 -P "$(nproc)" clang-format --dry-run --Werror
   "$PYTHON" -m flake8
   list_sources -name '*.py' -not -path './tests/*' | xargs -0 "$PYTHON" -m mypy --strict
-  shellcheck sw .ci/run packaging/debian/postinst packaging/openstack/*.sh tests/openstack/*.sh
+  shellcheck sw .ci/run packaging/debian/postinst packaging/{kernel_nbd,openstack}/*.sh tests/openstack/*.sh
   promtool check rules packaging/prometheus/alerts.yml
   promtool test rules tests/prometheus/alerts_test.yml
 }

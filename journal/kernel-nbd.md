@@ -22,7 +22,8 @@ The prototype's 2.0 s has a cause: `blk_add_timer` rounds its first expiry up by
 device waited 4.4 to 4.6 s and kept its connection. At 25 IOPS and depth 128, requests waited up to 10 s and none was repeated. With one server frozen, the longest wait was 0.53 to 0.89 s.
 
 The choice has two costs. The kernel logs each waiting request every 750 ms, without a rate limit. And the daemon needs `CAP_DAC_OVERRIDE` for sysfs, beside `CAP_SYS_ADMIN`.
-A privileged helper would keep the daemon unprivileged, at the price of a second service and a protocol. It is the next step if the capabilities are not acceptable.
+A privileged helper would keep the daemon unprivileged, at the price of a second service and a protocol. At first every host's unit had the capabilities, which made a daemon that parses guests' requests
+equivalent to root on hosts that map nothing. They are now a drop-in of the package `sidewinder-kernel-nbd`. The helper is the next step for hosts that do map devices.
 
 The plan also exempted devices from the rules for undone migrations, since timeouts would look like disconnects. Without those timeouts the exemption is unnecessary, and a device counts as a VM there.
 A write that waited in the kernel while the destination's daemon was down, and the source wrote, was held and then failed at the detach.
@@ -41,7 +42,11 @@ A write that waited in the kernel while the destination's daemon was down, and t
 | One thread for all netlink calls | The kernel serializes them anyway, and the order lets a disconnect follow an unfinished connect. |
 
 Linux 6.12 freezes the queue in a resize while it holds the netlink mutex. If the socket dies then, the requests need a reconnect, which needs that mutex. A short driver timeout during the resize
-would end that hang with I/O errors, but would also fail any request slower than 750 ms. The daemon only defers a resize on a stalled volume. The hang was not reproduced.
+would end that hang with I/O errors, but would also fail any request slower than 750 ms. The daemon only defers a resize on a stalled volume.
+
+An independent model tester reproduced the hang at the first attempt, with a volume limited to 25 IOPS and a SIGKILL once the thread was in `blk_mq_freeze_queue_wait`. It is worse than the
+source had suggested: that thread is uninterruptible, so the daemon keeps its files and no successor starts. It is open. A resize in a child process would free the daemon but not the devices,
+and no online resize on such kernels would cost every user more than this window, which is one request's latency.
 
 ## Where the record is
 
@@ -62,10 +67,22 @@ reads at depth 1 repeats; the emulated guest's noise hides the rest.
 Buffered writes of 400 MiB with 178 and 261 MiB available, in a guest that also held the servers and their disks in memory, never deadlocked or failed a request. But both runs ended in the OOM killer,
 with 50 MiB dirty or under writeback. It chose the host daemon, and with the unit's `OOMScoreAdjust=-900` the writer. The share of each consumer was not measured, nor a run without `PR_SET_IO_FLUSHER`.
 
+## An independent model tester's checks
+
+udev probed the devices. With Debian's rules, `udevadm test` made `/dev/disk/by-label/root` for a guest's partition, and ordered `vgchange -aay` for a guest's volume group, which would then
+block the detach. The package's rule matches the backend identifier, which the kernel has before the device has a size. With it, neither happened.
+
+These held, once each: a takeover of a mounted ext4 with dirty pages (the new host's data stayed identical); an etcd restore that lost an attach and a takeover; a link that could not be created
+after the precheck (undone, with no device left); 24 devices through a daemon kill; a detach under an active logical volume; a 2.0.1 host; and a paused QEMU with the printed arguments, which wrote through
+its disk and locked a second QEMU out. A suspension of the owner ends the device, as the manual says, although a VM on a socket survives one.
+
+Cinder's two limits stay. Nova's driver for the type `local` and os-brick's connector both raise `NotImplementedError` for an extend. And a leftover attachment cannot be told from a used one, because
+the kernel does not publish a device's open count; detaching on a guess would fail a running VM permanently.
+
 ## Wrong guesses
 
 - The first test of an undone migration failed with correct code. busybox's `dd oflag=direct` had written into the page cache of a device that was held open. The earlier checks of stale writes had
   passed only because the read before such a write failed. The guest now has coreutils' `dd`.
-- With the default `io_timeout`, a restart costs 31 s, and counted as a tool, a destination overwrites its resumed source. The test fails for both. It still passes without the device's own
-  comparison of sequences, because the sockets' rule ends the device in the same cases, except a missed detach without another writer.
+- With the default `io_timeout`, a restart costs 31 s, and counted as a tool, a destination overwrites its resumed source. The test fails for both. It passed without the device's own
+  comparison of sequences until it got a missed detach without another writer, the one case that the sockets' rule does not end.
 - A 9p root needs Debian's generic kernel. The programs and their libraries fit in an initramfs of about 140 MB, which boots in 5 s.

@@ -11,7 +11,7 @@ showed that Cinder loads any driver class, but that Nova's connection types are 
 | The NBD socket | one more module | "Cannot grow NBD nodes" | Two I/O errors, since libvirt 9.0 cannot reconnect |
 | **vhost-user** | one more module | The guest grew, and Nova logged `VolumeNotFound` | A hot-plugged disk hung; the proxy has since fixed that |
 
-**Only vhost-user runs under Nova.** A kernel NBD device, for an unchanged Nova, is not built. It would be a second `driver_volume_type` in `initialize_connection`.
+**Only vhost-user runs under Nova.** The [kernel NBD device](kernel-nbd.md), for an unchanged Nova, ran only in a guest without OpenStack.
 
 | How to extend Nova | Why not |
 | --- | --- |

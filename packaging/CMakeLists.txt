@@ -2,7 +2,6 @@ install(DIRECTORY examples prometheus DESTINATION share/sidewinder)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/sidewinder)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/sidewinder RENAME copyright)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sidewinder.conf)
-install(FILES systemd/modules-load.conf DESTINATION lib/modules-load.d RENAME sidewinder.conf)
 install(FILES apparmor/sidewinder-guest DESTINATION share/sidewinder/apparmor)
 install(PROGRAMS libvirt/guest_access.py DESTINATION sbin RENAME sidewinder-guest-access)
 # AppArmor lets libvirtd run the programs of /usr/sbin unconfined.
@@ -22,9 +21,8 @@ install_systemd_unit(server SupplementaryGroups=disk StateDirectory=sidewinder $
 # systemd stops units in the reverse order, so guests shut down while they still have their disks.
 set(unit_settings "Before=libvirtd.service virtqemud.service libvirt-guests.service virt-guest-shutdown.target")
 # The vhost-user proxies must outlive the daemon, and their guests wait for every millisecond of its restart.
-# Only block devices need the capabilities: for the nbd driver, its settings in /sys, and PR_SET_IO_FLUSHER.
 install_systemd_unit(host SupplementaryGroups=kvm ${run_directory_settings} OOMScoreAdjust=-900 KillMode=process
-  RestartSec=10ms "AmbientCapabilities=CAP_SYS_ADMIN CAP_DAC_OVERRIDE CAP_SYS_RESOURCE")
+  RestartSec=10ms)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

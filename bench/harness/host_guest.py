@@ -25,15 +25,15 @@ USER_ID = 999
 CPU_MODEL = "qemu64,+popcnt,+ssse3,+sse4.1,+sse4.2"  # The level x86-64-v2. A server needs POPCNT.
 
 
-def unpack_kernel() -> Path:
+def unpack_kernel(package: str) -> Path:
     """Returns a directory with vmlinuz and nbd.ko. Safe to call from concurrent processes."""
-    directory = IMAGE_DIRECTORY / KERNEL_PACKAGE
+    directory = IMAGE_DIRECTORY / package
     directory.mkdir(parents=True, exist_ok=True)
     with open(directory / "lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not (directory / "vmlinuz").exists():
             with tempfile.TemporaryDirectory(dir=directory) as work_directory:
-                package_root = download_kernel(Path(work_directory), KERNEL_PACKAGE)
+                package_root = download_kernel(Path(work_directory), package)
                 module = next(package_root.rglob("nbd.ko*"))
                 content = module.read_bytes()
                 if module.suffix == ".xz":
@@ -57,8 +57,8 @@ def copy_programs(root: Path) -> None:
 
 
 def read_packaged_capabilities() -> list[str]:
-    """Returns those of the host daemon's systemd unit, as setpriv names them."""
-    text = (REPOSITORY_ROOT / "packaging/CMakeLists.txt").read_text()
+    """Returns those that sidewinder-kernel-nbd grants, as setpriv names them."""
+    text = (REPOSITORY_ROOT / "packaging/kernel_nbd/capabilities.conf").read_text()
     (names,) = re.findall(r"AmbientCapabilities=([A-Z_ ]+)", text)
     return [name.removeprefix("CAP_").lower() for name in names.split()]
 
@@ -66,8 +66,8 @@ def read_packaged_capabilities() -> list[str]:
 class HostGuest(Guest):
     """Has no nbd driver until `insmod /nbd.ko`. Its cluster has only the packaged capabilities."""
 
-    def __init__(self) -> None:
-        kernel_directory = unpack_kernel()
+    def __init__(self, kernel_package: str = KERNEL_PACKAGE) -> None:
+        kernel_directory = unpack_kernel(kernel_package)
         with tempfile.TemporaryDirectory() as work_directory:
             root, initramfs = Path(work_directory, "root"), Path(work_directory, "initramfs")
             copy_programs(root)
@@ -91,9 +91,9 @@ class HostGuest(Guest):
         output = self.run_sidewinder(*arguments, "--json")
         return json.loads(output[output.index("{"):])  # Warnings precede the document.
 
-    def start_cluster(self) -> None:
+    def start_cluster(self, *options: str) -> None:
         self.run_sidewinder("cluster", "up", "--servers", 2, "--disks-per-server", 1, "--disk-size", "4G",
-                            "--hosts", 2, "--transport", "plaintext")
+                            "--hosts", 2, "--transport", "plaintext", *options)
 
     def attach_device(self, volume_name: str, host: str = "host0", *options: str) -> str:
         """Returns the device's path."""

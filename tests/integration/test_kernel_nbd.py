@@ -1,11 +1,12 @@
 """Kernel block devices, in a Linux guest that runs the cluster. The checks share one boot."""
 
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
-from harness import MAX_GUEST_WAIT_MS, wait_until
+from case_helpers import get_released_executable, known_bug, wait_for_promise
+from harness import MAX_GUEST_WAIT_MS, SIDEWINDER_EXECUTABLE, wait_until
 from harness.host_guest import HostGuest
 
 MIB = 1 << 20
@@ -85,11 +86,11 @@ def check_refusals(guest):
 
     guest.run_sidewinder("volume", "create", "refused", "--size", "64M")
     guest.run_sidewinder("volume", "attach", "refused", "--host", "host0")
-    expect_refusal("modprobe nbd")
+    expect_refusal("sidewinder-kernel-nbd.*modprobe nbd")
     guest.run("insmod /nbd.ko nbds_max=2")
     guest.run_sidewinder("cluster", "kill", "host1")
     start_host(guest, "host1", dropped_capability="sys_admin")
-    expect_refusal("CAP_SYS_ADMIN")
+    expect_refusal("CAP_SYS_ADMIN.*sidewinder-kernel-nbd")
     guest.run_sidewinder("cluster", "kill", "host1")
     start_host(guest, "host1")
     assert guest.run_json("volume", "show", "refused")["host"] == "host0"
@@ -165,12 +166,16 @@ def check_live_migration(guest):
     assert guest.run(f"nbdcopy {socket} - | head -c 6; echo") == "second\n"
 
 
-def check_missed_detach_of_standby(guest):
+def check_missed_detaches(guest):
     """The daemon reaches no controller, so the next attach is all that it learns."""
     source = create_device(guest, "missed")
     path = guest.attach_device("missed", "host1", "--standby")
     node, _ = hold_open(guest, path)
+    # Without a writer on another host, only DeviceMapping's comparison of sequences ends the device.
+    guest.run_sidewinder("volume", "create", "unwritten", "--size", "64M")
+    unwritten_node, _ = hold_open(guest, guest.attach_device("unwritten", "host1"))
     guest.run_sidewinder("cluster", "kill", "host1")
+    guest.run_sidewinder("volume", "detach", "unwritten", "--force")
     guest.run_sidewinder("volume", "detach", "missed", "--host", "host1")
     guest.run(format_write("current", source))
     guest.run("sed -i '/^controllers/s/:[0-9]*/:1/' /tmp/cluster/host1/host.toml")
@@ -180,6 +185,9 @@ def check_missed_detach_of_standby(guest):
     assert guest.run(f"readlink {path}").strip() != node
     assert not run_check(guest, format_write("stale", node))
     assert read_text(guest, path) == "current"
+    path = guest.attach_device("unwritten", "host1")
+    assert guest.run(f"readlink {path}").strip() != unwritten_node
+    assert not run_check(guest, format_write("stale", unwritten_node))
 
 
 def check_detach_and_index_reuse(guest):
@@ -239,10 +247,45 @@ def test_kernel_block_device():
             guest.start_cluster()
             for check in (check_refusals, check_file_system, check_faults, check_live_migration,
                           check_detach_and_index_reuse, check_missed_takeover, check_lost_run_directory,
-                          check_missed_detach_of_standby):
+                          check_missed_detaches):
                 start_time = time.monotonic()
                 check(guest)
                 print(f"{check.__name__} took {time.monotonic() - start_time:.1f} s")
         except Exception:
             print(guest.run("dmesg | tail -n 40; tail -n 40 /tmp/cluster/host*/*log; true", timeout=20))
             raise
+
+
+@pytest.mark.isolated
+@known_bug("Linux 6.12 waits in a resize for requests that only the killed daemon could complete")
+def test_daemon_that_is_killed_during_a_resize_exits():
+    with HostGuest("linux-image-6.12-cloud-amd64") as guest:
+        guest.run("insmod /nbd.ko")
+        guest.start_cluster()
+        path = create_device(guest, "vol0")
+        guest.run_sidewinder("volume", "limit", "vol0", "--iops", 25)  # Each request then waits for 0.3 s.
+        guest.run(f"fio --name=load --thread --filename={path} --direct=1 --ioengine=libaio --rw=randwrite "
+                  "--iodepth=8 --time_based --runtime=600 >/dev/null 2>&1 &")
+        wait_for_writes(guest, path)
+        process_id = int(guest.run("ps -o pid,args | awk '/[h]ost0.host.toml/ { print $1 }'"))
+        guest.run(f"(until grep -qs freeze_queue /proc/{process_id}/task/*/wchan || "
+                  f"[ $(blockdev --getsize64 {path}) -gt {64 * MIB} ]; do :; done; "
+                  f"kill -KILL {process_id}) >/dev/null 2>&1 &")
+        with suppress(RuntimeError):  # The host may not answer.
+            guest.run_sidewinder("volume", "resize", "vol0", "--size", "128M")
+        has_files = f"ls /proc/{process_id}/task/*/fd | grep -q '^[0-9]'"
+        wait_for_promise(lambda: not run_check(guest, has_files), "the daemon closes its files", timeout=10)
+
+
+def test_released_host_is_refused_before_a_takeover(start_cluster):
+    cluster = start_cluster(executable=get_released_executable("bb4060c"), servers=2, hosts=2)
+    cluster.create_volume("vol0", "64M")
+    cluster.attach_volume("vol0", "host0")
+    cluster.run("cluster", "stop", "controller0")
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    cluster.run("cluster", "start", "controller0")
+    cluster.wait_until_healthy()
+    result = cluster.run("volume", "attach", "vol0", "--host", "host1", "--frontend", "kernel-nbd",
+                         "--takeover", check=False)
+    assert result.returncode == 1 and "its daemon is older than 3.0" in result.stderr
+    assert cluster.get_volume("vol0")["host"] == "host0"

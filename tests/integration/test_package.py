@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD_DIRECTORY, wait_until
+from harness import BUILD_DIRECTORY, REPOSITORY_ROOT, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -86,6 +86,20 @@ def test_package_has_units_and_completion(package_root):
         unit = (package_root / f"usr/lib/systemd/system/sidewinder-{role}.service").read_text()
         assert f"ExecStart=sidewinder {role} --config /etc/sidewinder/{role}.toml\n" in unit
     assert "ok-to-stop" in (package_root / "usr/share/bash-completion/completions/sidewinder").read_text()
+
+
+def test_only_the_kernel_nbd_package_grants_capabilities(package_root, tmp_path):
+    for path in (package_root / "usr/lib/systemd").rglob("*.*"):
+        assert "Capabilit" not in path.read_text() and "\nUser=sidewinder\n" in path.read_text()
+    assert not (package_root / "usr/lib/modules-load.d").exists()
+
+    subprocess.run([REPOSITORY_ROOT / "packaging/kernel_nbd/create_package.sh",
+                    package_root / "usr/bin/sidewinder", tmp_path], check=True)
+    subprocess.run(["dpkg", "--extract", *tmp_path.glob("sidewinder-kernel-nbd_*.deb"), tmp_path], check=True)
+    for pattern, expected_text in (("systemd/system/sidewinder-host.service.d/*.conf", "=CAP_SYS_ADMIN "),
+                                   ("modules-load.d/*.conf", "\nnbd\n"), ("udev/rules.d/*.rules", "nbd*")):
+        (path,) = (tmp_path / "usr/lib").glob(pattern)
+        assert expected_text in path.read_text()
 
 
 def test_host_unit_stops_after_libvirt_guests(package_root):

@@ -62,8 +62,7 @@ absl::StatusOr<uint32_t> RunCommand(uint8_t command, absl::FunctionRef<void(nl_m
   if (family == -NLE_OBJ_NOTFOUND) {
     return absl::FailedPreconditionError(
         "the kernel's nbd driver is not loaded, or the daemon is in a network namespace that cannot reach "
-        "it; "
-        "run `modprobe nbd` on that host");
+        "it; install the package sidewinder-kernel-nbd on that host, or run `modprobe nbd`");
   }
   if (family < 0) return make_error(family);
 
@@ -129,8 +128,10 @@ absl::Status CheckSupport() {
   // The driver checks the capability first, and then refuses a command without an index.
   const absl::Status status = RunCommand(NBD_CMD_DISCONNECT, [](nl_msg*) {}).status();
   const auto make_error = [](std::string_view requirement) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the host daemon lacks {}; start it with the packaged systemd unit, or as root", requirement));
+    return absl::FailedPreconditionError(
+        fmt::format("the host daemon lacks {}; install the package sidewinder-kernel-nbd on that host, and "
+                    "restart the daemon",
+                    requirement));
   };
   if (absl::IsPermissionDenied(status)) return make_error("CAP_SYS_ADMIN");
   if (!absl::IsInvalidArgument(status)) SW_RETURN_IF_ERROR(status);
