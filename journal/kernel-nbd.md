@@ -84,5 +84,6 @@ the kernel does not publish a device's open count; detaching on a guess would fa
 - The first test of an undone migration failed with correct code. busybox's `dd oflag=direct` had written into the page cache of a device that was held open. The earlier checks of stale writes had
   passed only because the read before such a write failed. The guest now has coreutils' `dd`.
 - With the default `io_timeout`, a restart costs 31 s, and counted as a tool, a destination overwrites its resumed source. The test fails for both. It passed without the device's own
-  comparison of sequences until it got a missed detach without another writer, the one case that the sockets' rule does not end.
+  comparison of sequences even with a missed detach and no other writer, where the servers' refusal ends the device. The comparison matters when the state file
+  is newer than an inherited device, as after a kill between storing an assignment and unmapping. The test now has that case.
 - A 9p root needs Debian's generic kernel. The programs and their libraries fit in an initramfs of about 140 MB, which boots in 5 s.

@@ -166,16 +166,12 @@ def check_live_migration(guest):
     assert guest.run(f"nbdcopy {socket} - | head -c 6; echo") == "second\n"
 
 
-def check_missed_detaches(guest):
+def check_missed_detach_of_standby(guest):
     """The daemon reaches no controller, so the next attach is all that it learns."""
     source = create_device(guest, "missed")
     path = guest.attach_device("missed", "host1", "--standby")
     node, _ = hold_open(guest, path)
-    # Without a writer on another host, only DeviceMapping's comparison of sequences ends the device.
-    guest.run_sidewinder("volume", "create", "unwritten", "--size", "64M")
-    unwritten_node, _ = hold_open(guest, guest.attach_device("unwritten", "host1"))
     guest.run_sidewinder("cluster", "kill", "host1")
-    guest.run_sidewinder("volume", "detach", "unwritten", "--force")
     guest.run_sidewinder("volume", "detach", "missed", "--host", "host1")
     guest.run(format_write("current", source))
     guest.run("sed -i '/^controllers/s/:[0-9]*/:1/' /tmp/cluster/host1/host.toml")
@@ -185,9 +181,26 @@ def check_missed_detaches(guest):
     assert guest.run(f"readlink {path}").strip() != node
     assert not run_check(guest, format_write("stale", node))
     assert read_text(guest, path) == "current"
-    path = guest.attach_device("unwritten", "host1")
-    assert guest.run(f"readlink {path}").strip() != unwritten_node
-    assert not run_check(guest, format_write("stale", unwritten_node))
+
+
+def check_device_older_than_state_file(guest):
+    """A daemon that stores an assignment and is killed before it unmaps would leave the same state."""
+    def restart_host(sed_script):
+        guest.run_sidewinder("cluster", "kill", "host0")
+        guest.run(f"sed -i '{sed_script}' /tmp/cluster/host0/host.toml")
+        start_host(guest, "host0")
+
+    path = create_device(guest, "outdated")
+    node, _ = hold_open(guest, path)
+    restart_host("s,run/sockets,run/other,")  # This daemon does not know the device.
+    guest.run(format_write("current", guest.attach_device("outdated", "host1", "--takeover")))
+    guest.attach_device("outdated", "host0", "--takeover")
+    restart_host("s,run/other,run/sockets,")
+    assert not run_check(guest, format_write("stale", node))
+    wait_until(lambda: run_check(guest, f"test -b {path}"), "the path returns")
+    assert read_text(guest, path) == "current"
+    guest.run_sidewinder("volume", "detach", "outdated")
+    guest.run("dmesg -c")  # The later checks expect no I/O error in the log.
 
 
 def check_detach_and_index_reuse(guest):
@@ -245,9 +258,9 @@ def test_kernel_block_device():
     with HostGuest() as guest:
         try:
             guest.start_cluster()
-            for check in (check_refusals, check_file_system, check_faults, check_live_migration,
-                          check_detach_and_index_reuse, check_missed_takeover, check_lost_run_directory,
-                          check_missed_detaches):
+            for check in (check_refusals, check_device_older_than_state_file, check_file_system, check_faults,
+                          check_live_migration, check_detach_and_index_reuse, check_missed_takeover,
+                          check_lost_run_directory, check_missed_detach_of_standby):
                 start_time = time.monotonic()
                 check(guest)
                 print(f"{check.__name__} took {time.monotonic() - start_time:.1f} s")
