@@ -86,6 +86,6 @@ No record showed a wrong read. Two runs showed that an ejection which never take
 
 Both fixes only delay or drop a report, which the model allows at any time. Not built: letting that host withdraw its ejection, so that it needs no new attach. A report with a lost reply may have reached etcd, so that needs a rule in the model.
 
-The audit's clients could not have seen a stale read of a former owner: its blocked writes filled their 16 queue slots before the successor wrote. Quorum volumes now get reads outside that queue.
+Blocked writes fill the 16 queue slots of an audit client before the successor writes, so a former owner got no reads that could be stale. Quorum volumes now get reads outside that queue. With the planted bug `read_is_not_confirmed`, five passes of `quorum_mass_takeover` then show 547 wrong sectors. Two passes with one-way partitions showed none.
 
 `server declare-lost` called a quorum volume with a dead host uncertain. It now uses the condition of a skip, unless the owner runs and waits, since that attach may need the permission. The second find surfaced there: the first version said that no data was at risk, and the returning host then left the volume without a replica.
