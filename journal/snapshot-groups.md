@@ -40,6 +40,8 @@ Two writers send dependent writes through four volumes in opposite orders. Three
 
 The longest write during the freeze took 0.64 s, which is the ejection. The command took at most 1.2 s.
 
+With the hold removed, the test of these writers failed in one of four runs: the cuts are only about 100 µs apart. So unit tests check the hold itself.
+
 ## Open
 
 - Attached volumes on two hosts are refused. Holding across hosts would add a network round trip to the pause.

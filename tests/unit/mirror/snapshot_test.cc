@@ -288,13 +288,15 @@ TEST_F(SnapshotScenario, RevertSurvivesHostPowerLossAndKeepsLaterSnapshots) {
   ExpectEqualReplicas();
 }
 
-TEST_F(SnapshotScenario, RejectedCutIsNeverConfirmed) {
+TEST_F(SnapshotScenario, TentativeCutHoldsRepliesAndIsDeletedIfRejected) {
   Write();
   Attachment& attachment = world_.FindOwner(kVolumeId)->product();
   pb::SnapshotDescription description;
   description.set_request_id(7);
-  ASSERT_EQ(attachment.StartTentativeCut(description, 4ms, [](auto) { ADD_FAILURE(); }), absl::OkStatus());
+  ASSERT_EQ(attachment.StartTentativeCut(description, 64ms, [](auto) { ADD_FAILURE(); }), absl::OkStatus());
+  const MonotonicTime start_time = world_.scheduler().GetTime();
   Write();
+  EXPECT_GE(world_.scheduler().GetTime() - start_time, 64ms);
   world_.RunFor(3s);
   EXPECT_FALSE(attachment.ReleaseCompletions());
   const auto get_summary = [&] { return GetDiskReport(world_.FindServer("server0")).snapshots(); };
