@@ -42,6 +42,8 @@ The longest write during the freeze took 0.64 s, which is the ejection. The comm
 
 With the hold removed, the test of these writers failed in one of four runs: the cuts are only about 100 µs apart. So unit tests check the hold itself.
 
+In four runs with random kills, pauses and freezes of the servers, the host and two controllers, all 168 groups were created whole and consistent. So were six groups of a QEMU guest with one vhost-user and one NBD disk.
+
 ## Open
 
 - Attached volumes on two hosts are refused. Holding across hosts would add a network round trip to the pause.

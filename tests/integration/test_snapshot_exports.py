@@ -8,7 +8,7 @@ import time
 import nbd
 import pytest
 
-from control_helpers import list_replica_servers, wait_for_control_plane, wait_until_settled
+from control_helpers import list_replica_servers, wait_for_control_plane
 from harness import CommandError, connect_nbd
 from restore_helpers import restore_etcd, save_snapshot, wait_for_recovery
 
@@ -127,10 +127,12 @@ def test_export_survives_a_freeze_restarts_a_move_and_a_rebuild(cluster):
     cluster.run("cluster", "start", "host1")
     source.check_export(export)
 
-    wait_until_settled(cluster)
+    names = ("vol0", export["export_volume"])
+    wait_for_control_plane(lambda: all(cluster.get_volume(name)["state"] == "healthy" for name in names),
+                           "both volumes are healthy")
     cluster.run("server", "drain", "server0")
     cluster.run("cluster", "kill", "server1")
-    for name in ("vol0", export["export_volume"]):
+    for name in names:
         wait_for_control_plane(
             lambda: list_replica_servers(cluster.get_volume(name)) == ["server2", "server3"],
             f"{name} has left both servers")
