@@ -280,8 +280,9 @@ bool FairQueue::StartBackgroundRequest() {
     background_debt_ = 0;
   const bool has_turn = !is_contended || background_debt_ == 0 ||
                         loop_.GetTime() >= background_start_time_ + kMaxBackgroundInterval;
-  const auto position = std::ranges::find_if(background_streams_, [&](const StreamState* stream) {
+  const auto position = std::ranges::find_if(background_streams_, [&](StreamState* stream) {
     if (!has_turn && !stream->queue.HasUrgentBackgroundRequest()) return false;
+    stream->queue.PostponeBlockedBackgroundRequest();
     const FrameHeader* request = stream->queue.Peek(CreditClass::kBackground);
     if (request == nullptr || (request->IsWrite() && IsStoreFull())) return false;
     return started_counts_[GetClassIndex(CreditClass::kBackground)] == 0 ||

@@ -47,6 +47,16 @@ const FrameHeader* StreamQueue::Peek(CreditClass credit_class) const {
                                                                                           : &request;
 }
 
+void StreamQueue::PostponeBlockedBackgroundRequest() {
+  std::deque<QueuedRequest>& queue = GetQueue(CreditClass::kBackground);
+  const auto must_follow = [&](const Frame& later) { return MustFollow(later.header, queue.front().header); };
+  if (queue.size() < 2 || urgent_count_ > 0 || Peek(CreditClass::kBackground) != nullptr ||
+      std::any_of(queue.begin() + 1, queue.end(), must_follow))
+    return;
+  queue.push_back(std::move(queue.front()));
+  queue.pop_front();
+}
+
 const QueuedRequest* StreamQueue::FindOldestGuestWrite() const {
   const QueuedRequest* oldest = nullptr;
   for (const CreditClass credit_class : {CreditClass::kWrite, CreditClass::kBackground}) {

@@ -156,6 +156,17 @@ TEST(StreamQueueTest, GuestWriteWaitsOnlyForTheBackgroundWriteThatItOverlaps) {
   EXPECT_NE(queue.Peek(CreditClass::kWrite), nullptr);
 }
 
+TEST(StreamQueueTest, BackgroundWriteBehindAGuestWriteDelaysNoOther) {
+  StreamQueue queue;
+  queue.Push({MakeRangeRequest(FrameType::kWriteZeroes, {0, kBlockSize})});
+  for (const uint64_t offset : {uint64_t{0}, kMiB})
+    queue.Push({MakeRangeRequest(FrameType::kWriteZeroes, {offset, kBlockSize}, kBackgroundFlag)});
+  queue.PostponeBlockedBackgroundRequest();
+  ASSERT_NE(queue.Peek(CreditClass::kBackground), nullptr);
+  EXPECT_EQ(queue.Pop(CreditClass::kBackground).header.offset, kMiB);
+  EXPECT_EQ(queue.Peek(CreditClass::kBackground), nullptr);
+}
+
 TEST(StreamQueueTest, OverlappingWritesLeaveInArrivalOrder) {
   SeededRandom random(1);
   StreamQueue queue;
@@ -172,6 +183,7 @@ TEST(StreamQueueTest, OverlappingWritesLeaveInArrivalOrder) {
       continue;
     }
     const CreditClass credit_class = random.DrawElement({CreditClass::kWrite, CreditClass::kBackground});
+    if (random.DrawBool()) queue.PostponeBlockedBackgroundRequest();
     if (!queue.Peek(credit_class)) continue;
     const FrameHeader request = queue.Pop(credit_class).header;
     ++popped_count;
