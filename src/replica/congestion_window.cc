@@ -73,6 +73,13 @@ bool CongestionWindow::HasProvenQueue() const {
   return HasStandingQueue() || (GetTime() < proof_time_ + 2 * kDrainInterval && IsOrdered());
 }
 
+// A file system's queue neither keeps the order nor completes work continuously, and other servers may share
+// it. But no device has a long base latency if some of its operations are much faster.
+bool CongestionWindow::HasErraticQueue() const {
+  return mean_latency_ > kMaxRandomLatency * 5 / 4 && latency_ > kMaxRandomLatency &&
+         GetTime() < fast_completion_time_ + 2 * kDrainInterval;
+}
+
 bool CongestionWindow::IsOrdered() const { return reordering_ < latency_ * kMaxOrderedReordering; }
 
 // The bursts of other servers then explain any silence, until a drain proves nothing.
@@ -162,6 +169,10 @@ void CongestionWindow::UpdateMeanLatency() {
 }
 
 void CongestionWindow::UpdateBaseLatency(Duration silence, Duration cpu_wait) {
+  if (HasErraticQueue()) {
+    base_latency_ = std::min(base_latency_, kMaxRandomLatency);
+    return;
+  }
   const bool is_step = !HasStandingQueue() && silence > GetTargetLatency() * (HasProvenQueue() ? 1.5 : 1);
   if (is_step) {
     resume_time_ = GetTime();
@@ -283,8 +294,8 @@ bool CongestionWindow::FinishOperation(const Operation& operation) {
   credit_ = GetCredit();
   RemoveLoad(operation);
   finished_durable_count_ += operation.is_durable;
-  base_latency_ =
-      std::min(base_latency_, std::max(kMaxRandomLatency, 2 * (current_time - operation.start_time)));
+  if (latency_ > kMaxRandomLatency && 2 * (current_time - operation.start_time) < latency_)
+    fast_completion_time_ = current_time;
   // A cache can complete volatile writes while durable ones wait in a queue.
   if (!operation.is_durable && finished_durable_count_ < operation.earlier_durable_count) {
     completion_time_ = current_time;
@@ -297,7 +308,7 @@ bool CongestionWindow::FinishOperation(const Operation& operation) {
   const bool ends_silence = operation.start_time != latest_start_time_;
   UpdateAverages(operation, cpu_wait);
   UpdateMeanLatency();
-  if (GetQueueLatency() > GetTargetLatency()) TestQueue(operation);
+  if (GetQueueLatency() > GetTargetLatency() && !HasErraticQueue()) TestQueue(operation);
   UpdateBaseLatency(ends_silence ? GetSilence() : 0s, cpu_wait);
   busy_time_ = completion_time_ = current_time;
   if (GetQueueLatency() > GetTargetLatency()) saturation_time_ = current_time;

@@ -92,6 +92,7 @@ class CongestionWindow {
   bool IsOrdered() const;
   // False if reordering and single fast operations do not show that there is no queue.
   bool MayBeRandom() const;
+  bool HasErraticQueue() const;
   bool HasProvenQueue() const;
   bool HasStandingQueue() const;
   void ShareProgress(MonotonicTime start_time) const;
@@ -132,6 +133,7 @@ class CongestionWindow {
   Duration reordering_{};  // By how much an operation took longer than one that has passed it.
   Duration mean_latency_{};
   MonotonicTime mean_update_time_;
+  MonotonicTime fast_completion_time_;  // Of the last operation that took less than half of a long latency.
   double mean_load_ = 0;
   double mean_server_load_ = 0;
 
