@@ -26,12 +26,12 @@ MonotonicTime GetStallCommitTime(const BlockedWriteEvidence& evidence) {
 }
 
 // Queue time postpones the request deadline. The wait for a CPU is a queue too, and delays the reports that
-// would show it.
+// would show it. A device's queue may keep no order, so single writes take many times its mean delay.
 MonotonicTime GetServiceDeadline(const BlockedWriteEvidence& evidence) {
   const Duration queue_time = evidence.service_start_time - evidence.send_time;
   return std::clamp(evidence.service_start_time + kMaxServiceTime, evidence.request_deadline,
                     evidence.request_deadline + queue_time) +
-         kLagRoundCount * evidence.server_lag;
+         kLagRoundCount * std::max(evidence.server_lag, evidence.device_queue_delay);
 }
 
 }  // namespace
@@ -52,8 +52,7 @@ DecisionList ApplyEjectionRules(const BlockedWriteEvidence& evidence) {
     // No server sees the queues of other processes, so a device is slow only in comparison with the survivor.
     const Duration min_service_time =
         survivor.write_latency > kHealthyLatency ? kSlowLatencyFactor * survivor.write_latency : 0s;
-    if (!survivor.is_equally_saturated)
-      add_decision(kSlowDevice, std::max(deadline, evidence.service_start_time + min_service_time));
+    add_decision(kSlowDevice, std::max(deadline, evidence.service_start_time + min_service_time));
     if (survivor.low_capacity_time == MonotonicTime::max()) continue;
     const Duration lead = kCapacityDeadlineLead - (evidence.has_ejection_token ? 0s : kMissingTokenDelay);
     add_decision(kLowCapacity,

@@ -47,9 +47,6 @@ struct BlockedWriteEvidence {
     // Since when it has shown far more capacity than the suspect.
     MonotonicTime low_capacity_time = MonotonicTime::max();
     bool has_hung_write = false;  // Also if it is stalled.
-    // Both disks have a backlog. Their latencies then show their queues, and only their rates can be
-    // compared.
-    bool is_equally_saturated = false;
   };
 
   MonotonicTime send_time;
@@ -60,6 +57,7 @@ struct BlockedWriteEvidence {
   MonotonicTime grace_end_time;       // Until when the survivors' own stall postpones the suspect's.
   MonotonicTime service_start_time;   // When the write was sent, or last known to be in a moving queue.
   Duration server_lag{};            // The recent peak of the suspect, or of all survivors if that is higher.
+  Duration device_queue_delay{};    // The least ReplicaLoad::GetSharedQueueDelay with a survivor.
   bool is_hung = false;             // The suspect's device has completed much later writes.
   bool has_ejection_token = false;  // See pb::OverloadReport.
   absl::InlinedVector<Survivor, 2> survivors;

@@ -9,7 +9,9 @@ namespace sidewinder {
 namespace {
 
 constexpr double kSimilarityFactor = 1.5;
-constexpr Duration kMinSaturatedLatency = 45ms;  // Just below the queue that a disk's window keeps.
+// The mean latency of a fast device whose queue only its own window limits.
+constexpr Duration kMinSaturatedLatency = 45ms;
+constexpr Duration kMaxSaturatedLatency = 75ms;
 
 bool ExceedsByFactor(const pb::Throughput& rate, const pb::Throughput& base_rate, double factor) {
   return DecodeThroughput(rate).Exceeds(DecodeThroughput(base_rate).Scale(factor));
@@ -46,6 +48,7 @@ void ReplicaLoad::RecordReport(const pb::OverloadReport& report, uint64_t oldest
                                MonotonicTime current_time) {
   report_ = report;
   report_time_ = current_time;
+  if (report.all_disks().has_backlog()) backlog_end_time_ = current_time + kReportLifetime;
   report_round_trip_ = current_time - poll_send_time;
   if (report.disk().has_backlog() || report.server().has_backlog() ||
       !kMinServerCapacity.Exceeds(DecodeThroughput(report.server().delivered())))
@@ -85,7 +88,7 @@ bool ReplicaLoad::LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_t
   if (!report_.disk().has_backlog()) return false;
   // Devices with similar long latencies may share a queue, and their rates then show only their windows.
   const Duration peer_latency = GetLongestLatency(other);
-  if (peer_latency > kMinQueueDelay && GetLatency(report_.disk()) < kSlowLatencyFactor * peer_latency)
+  if (peer_latency > kMaxSaturatedLatency && GetLatency(report_.disk()) < kSlowLatencyFactor * peer_latency)
     return false;
   // The rate of a disk says nothing about a server that waits for its CPU.
   if (other.server().has_backlog() && !is_volume_faster(2) &&
@@ -115,6 +118,16 @@ bool ReplicaLoad::SharesOverload(const ReplicaLoad& peer, MonotonicTime current_
   return (other.disk().has_backlog() || has_slow_neighbors) &&
          (is_similar(report_.disk().delivered(), other.disk().delivered()) ||
           is_similar(report_.all_disks().delivered(), other.all_disks().sustained()));
+}
+
+Duration ReplicaLoad::GetSharedQueueDelay(const ReplicaLoad& peer, MonotonicTime current_time) const {
+  if (current_time > std::min(backlog_end_time_, peer.backlog_end_time_)) return 0s;
+  const auto [short_latency, long_latency] =
+      std::minmax({GetLatency(report_.all_disks()), GetLatency(peer.report_.all_disks())});
+  // A fault must not buy its own delay beside a peer whose queue is short.
+  const Duration max_delay = kSlowLatencyFactor * (short_latency - kMaxSaturatedLatency);
+  return std::max<Duration>(
+      std::min(std::min(long_latency, kHealthyLatency) - kMaxSaturatedLatency, max_delay), 0s);
 }
 
 void ReplicaLoad::RecordComparison(int slot_index, bool lacks_capacity, MonotonicTime current_time) {

@@ -36,6 +36,9 @@ class ReplicaLoad {
   bool LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_time) const;
   // True if `peer` is saturated at little more than this replica's rate.
   bool SharesOverload(const ReplicaLoad& peer, MonotonicTime current_time) const;
+  // Returns by how much the devices' mean latency exceeds that of a short queue, if both servers have a
+  // backlog.
+  Duration GetSharedQueueDelay(const ReplicaLoad& peer, MonotonicTime current_time) const;
   // Returns since when LacksCapacity has held against the peer in `slot_index`, or MonotonicTime::max().
   MonotonicTime GetLowCapacityTime(int slot_index) const;
   // True if it has held against any peer since kMaxReportInterval before `time`.
@@ -60,6 +63,7 @@ class ReplicaLoad {
   pb::OverloadReport report_;
   MonotonicTime report_time_;
   Duration report_round_trip_{};
+  MonotonicTime backlog_end_time_;  // Until when the last report of a backlog at any disk counts.
   MonotonicTime
       busy_time_;  // Of the last report of a backlog, a long wait, or a rate that can saturate a link.
   MonotonicTime queue_end_time_;

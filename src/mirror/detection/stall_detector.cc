@@ -98,17 +98,19 @@ BlockedWriteEvidence StallDetector::CollectEvidence(const Replica& replica, cons
       .grace_end_time = GetGraceEnd(survivor_mask),
       .service_start_time = std::max(send_time, load.queue_end_time()),
       .server_lag = Duration::max(),
+      .device_queue_delay = Duration::max(),
       .is_hung = replica.link.HasHungWrite(),
       .has_ejection_token = load.report().has_ejection_token()};
   for (const Replica* survivor : context_.replicas.Select(survivor_mask)) {
     evidence.server_lag = std::min(evidence.server_lag, survivor->health.GetServerLag(current_time));
-    evidence.survivors.push_back(
-        {survivor->mask(),
-         std::max(survivor->health.GetPeakWriteLatency(current_time),
-                  survivor->link.GetOldestRequestAge(CreditClass::kWrite)),
-         survivor->health.GetCurrentServerLag(), load.GetLowCapacityTime(survivor->slot_index),
-         survivor->link.HasHungWrite() || survivor->link.IsStalled(),
-         load.report().disk().has_backlog() && survivor->health.load().report().all_disks().has_backlog()});
+    evidence.device_queue_delay = std::min(evidence.device_queue_delay,
+                                           load.GetSharedQueueDelay(survivor->health.load(), current_time));
+    evidence.survivors.push_back({survivor->mask(),
+                                  std::max(survivor->health.GetPeakWriteLatency(current_time),
+                                           survivor->link.GetOldestRequestAge(CreditClass::kWrite)),
+                                  survivor->health.GetCurrentServerLag(),
+                                  load.GetLowCapacityTime(survivor->slot_index),
+                                  survivor->link.HasHungWrite() || survivor->link.IsStalled()});
   }
   evidence.server_lag = std::max(evidence.server_lag, replica.health.GetServerLag(current_time));
   return evidence;

@@ -70,6 +70,22 @@ TEST(ReplicaLoadTest, FastDiskOfAServerWithLongLatenciesIsNotCompared) {
   EXPECT_FALSE(CompareReports(MakeOverloadReport(kSlowRate, /*has_disk_backlog=*/true), peer, 220ms, 5ms));
 }
 
+TEST(ReplicaLoadTest, DeviceQueueCountsOnlyIfBothServersHaveABacklog) {
+  const auto get_delay = [](Duration latency, Duration peer_latency, bool has_peer_backlog) {
+    std::array<ReplicaLoad, 2> loads;
+    for (const int index : {0, 1}) {
+      pb::OverloadReport report = MakeOverloadReport(kSlowRate, index == 0 || has_peer_backlog);
+      report.mutable_all_disks()->set_latency_microseconds((index == 0 ? latency : peer_latency) / 1us);
+      RecordOverloadReport(loads[index], report);
+    }
+    return loads[0].GetSharedQueueDelay(loads[1], kReportTime);
+  };
+  EXPECT_EQ(get_delay(500ms, 200ms, /*has_peer_backlog=*/true), 375ms);
+  EXPECT_EQ(get_delay(500ms, 200ms, /*has_peer_backlog=*/false), 0s);
+  EXPECT_EQ(get_delay(500ms, 70ms, /*has_peer_backlog=*/true), 0s);
+  EXPECT_EQ(get_delay(60ms, 60ms, /*has_peer_backlog=*/true), 0s);
+}
+
 // The host's own link may be the limit, unless the server says that it waits for its CPU.
 TEST(ReplicaLoadTest, ServerRatesAloneCountOnlyAgainstAStarvedServer) {
   pb::OverloadReport suspect = MakeOverloadReport(kSlowRate);
