@@ -69,6 +69,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [A design for overload control with half the code](overload-redesign.md)
 - [Four rules for ejection](ejection-rules.md)
 - [One model of a device, and one fair queue](device-model.md)
+- [False ejections and endless resyncs on a saturated shared device](shared-device.md)
 - [The base latency under pauses and after an overload](base-latency.md)
 - [A resync on a host without CPU time](host-cpu-resync.md)
 - [Repairing damaged data](damage-repair.md)

@@ -1,6 +1,7 @@
 # Group commit, markers, marks and journal space
 
-**Status: only the journal space is in the product.** The other rules are built, as [a patch](../experiments/group_commit/README.md), but [fail tests of overload control](#why-the-rest-is-not-in-the-product).
+**Status:** the delayed commit, the single marker and the journal space are in the product, since [a real disk needed them](shared-device.md). The rules for marks and checkpoints remain [a patch](../experiments/group_commit/README.md):
+the marks saved nothing on a shared device. The tests that [first kept the patch out](#why-the-rest-is-not-in-the-product) pass with the present window.
 
 ## Problem
 

@@ -25,7 +25,8 @@ class StreamQueue {
   size_t GetLength(CreditClass credit_class) const { return GetQueue(credit_class).size(); }
   // Returns null if there is none.
   const QueuedRequest* FindOldestGuestWrite() const;
-  // Moves the first background request to the back, if only the guest writes ahead of it keep it from starting.
+  // Moves the first background request to the back, if only the guest writes ahead of it keep it from
+  // starting.
   void PostponeBlockedBackgroundRequest();
   // Requires that Peek returns a request.
   QueuedRequest Pop(CreditClass credit_class);
