@@ -81,6 +81,7 @@ def attach_volumes(cluster: Cluster, volume_count: int, host_count: int) -> dict
 def kill_servers_under_load(cluster: Cluster, load: Load, arguments: argparse.Namespace) -> int:
     """Returns the most memory that SERVER has had since its start."""
     cluster.wait_until_healthy()
+    log_progress("the volumes are healthy")
     if arguments.slow_disks:
         cluster.run("fault", "slow", SERVER, *REFERENCE_BURST_DELAYS)
     load.set_rate(arguments.rate)
@@ -88,6 +89,7 @@ def kill_servers_under_load(cluster: Cluster, load: Load, arguments: argparse.Na
     peak_bytes = read_peak_resident_bytes(cluster.list_nodes()[SERVER]["pid"])
     cluster.run("cluster", "kill", PEER_SERVER, SERVER)
     load.set_rate(0)
+    log_progress(f"killed the servers with outstanding_count={load.get_status()['outstanding_count']}")
     return peak_bytes
 
 

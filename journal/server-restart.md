@@ -36,6 +36,23 @@ Only their data is dropped, and the sparse file returns the same. Every sweep gr
 
 The period needs no shortening. The 7 GiB of the first row come from memory; 24 real disks would each deliver 300 MiB.
 
-The peak of 120 **misses** the 100 MB. It is reached during the mount after a crash in a burst, which holds the whole journal in memory: a second run had 121 directly after that restart, and 86 after the next. Replaying the journal in parts was not built.
+The peak of 120 **missed** the 100 MB. It was reached during the mount after a crash in a burst, which held the whole journal in memory: a second run had 121 directly after that restart, and 86 after the next. Replaying the journal in parts was not built.
 After that mount the server had 68. The burst with 24 disks completed one restart, but had not ended 90 s into the second round when its time ran out, and left no figures. That was not diagnosed.
 The page cache is nearly empty in these runs, but it shares one bound of 24 MiB per TiB with the log's changes.
+
+## Overwritten payloads
+
+An independent model tester took up both open points. The write-back cache bounds the distinct blocks that wait for a checkpoint, but overwrites of hot blocks fill the journal, and each payload kept its 4 MiB segment in memory.
+
+| Option | Result |
+| --- | --- |
+| Replay in parts, with write-back between them | Not built. An early write-back could overwrite a later direct write, and a mount writes nothing until it has checked everything. |
+| Few disks replay at a time | Not built. One slow disk would delay the others. |
+| Copy each payload out of its segment, and drop those whose blocks are all overwritten | A peak of 50 MB per TB instead of 63, with two disks and empty logs. |
+| **The same with one buffer per segment, newest segment first** | Also 50. Kept, since many small aligned allocations can fragment the heap. |
+
+With both, the server then stays at 41 MiB per TB instead of 35. We had blamed the small allocations for that, wrongly.
+With `--disks 2 --volumes 34 --hosts 2 --slow-disks --full-logs --rate 11000 --load-seconds 8`, the peaks after two crashes were 71 and 69 MB per TB. The benchmark's working set is small; a burst without overwrites gains only the batch headers.
+
+The run that had not ended was not reproduced. With 24 disks, empty logs and `--rate 130000` on three busy cores, both rounds ended with every read right, and the volumes healed within 10 s.
+But each restart took 42 s: that rate left 500,000 requests outstanding at the kill, and the restarted server had to serve them too. Such a backlog may also explain the earlier run. The benchmark now logs it.

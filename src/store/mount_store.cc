@@ -10,6 +10,7 @@
 #include "store/journaled_store.h"
 #include "store/layer_records.h"
 #include "store/partly_written_blocks.h"
+#include "store/replay_payloads.h"
 #include "store/run_concurrently.h"
 
 namespace sidewinder {
@@ -181,9 +182,14 @@ class Mount {
   }
 
   void ReadSegments() {
+    // Newest first, since an epoch usually opens its segments in ascending order.
+    std::vector<uint32_t> segments(layout_.segment_count);
+    std::iota(segments.begin(), segments.end(), 0);
+    std::ranges::sort(segments, std::greater(),
+                      [this](uint32_t segment) { return std::pair(segment_epochs_[segment], segment); });
     std::vector<ByteRange> ranges;
     std::vector<uint64_t> epochs;
-    for (uint32_t segment = 0; segment < layout_.segment_count; ++segment) {
+    for (const uint32_t segment : segments) {
       const std::optional<uint64_t> epoch = segment_epochs_[segment];
       contents_.may_lack_batch |= state_->device.IsUnreadable(layout_.GetMarkerOffset(segment)) &&
                                   state_->device.IsUnreadable(layout_.GetSegmentOffset(segment));
@@ -191,13 +197,16 @@ class Mount {
       ranges.push_back({layout_.GetSegmentOffset(segment), layout_.segment_size});
       epochs.push_back(*epoch);
     }
-    auto decode_segment = [this, ranges, epochs](size_t index, const Buffer& bytes) {
+    auto decode_segment = [this, ranges, epochs, payloads = ReplayPayloads(layout_)](
+                              size_t index, const Buffer& bytes) mutable {
       SegmentImage segment{bytes, epochs[index], state_->journal_seed + ranges[index].offset};
       for (uint64_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
         if (state_->device.IsUnreadable(ranges[index].offset + offset))
           segment.unreadable_ranges.Add({offset, kBlockSize});
       }
-      return DecodeSegment(layout_, segment, state_->device.poison(), contents_);
+      SW_RETURN_IF_ERROR(DecodeSegment(layout_, segment, state_->device.poison(), contents_));
+      payloads.CompactPayloads(contents_.entries);
+      return absl::OkStatus();
     };
     ReadRanges(ranges, decode_segment, [this] { ReadStagedPayloads(); });
   }
