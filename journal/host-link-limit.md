@@ -22,6 +22,24 @@ The same case now takes 35% of the link. The guest's p99 rises from 7 to 29 ms, 
 A host that lacks CPU time also receives slowly, so the limit takes that for a slow link. An independent model tester resynced 192 MiB in three alternating runs on a busy machine. That took 1.6 to 1.9 s, against 1.6 s
 for 2.0.1. With the host on one core beside six busy loops, it took 2.5 to 2.9 s, against 1.9 to 2.5 s.
 
+### Only replies that the thread waits for
+
+That was a regression on fast links too. A receive ends one reply and starts the next, so the next one's duration included the encryption and sending of the previous copy. A move got a third of a core.
+An independent model tester measured moves on tmpfs at the default fraction, with a `disk_bandwidth` that limits nothing, and an HTB shaper in each direction. These are single runs on three busy cores, in MiB/s.
+
+| Replies that count | No shaper | Link of 4,000 | 1,300 | 600-700 | 300-400 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| None, in 2.0.1 | 320, 356 | 390 | 375, 636 | | | |
+| All | 187, 223 | | 158 | | | 39% |
+| Those during which the thread emptied its socket | 499 | 284 | 182, 196 | 28-34% | 34-35% | 39% |
+| **The same, except in the receive that ended the previous reply** | | 626 | 437, or 34% | 32-33% | 34% | |
+
+The percentages are the highest share of the link in a second, with one to four volumes. The last row ran at a quieter time, as did the 636.
+The third row looked complete without a shaper. Behind one, the next reply has usually just started when the previous one ends, so nearly all of them still counted.
+
+[Skipping replies had been rejected](bulk-copies.md#two-limits-on-a-move) on paper, for a link between one and two times as fast as the thread. The link of 1,300 is about such a one, and its share stayed at a third.
+A likely reason is that a window of 1 MiB leaves the thread idle for half of the time, so it does see the link.
+
 ## A disk of unknown bandwidth
 
 Without `disk_bandwidth`, a rebuild of 600 MiB got 6.5% of a disk of 100 MiB/s. [The bandwidth check](bug-resync-exceeds-limit-of-slower-disk.md) divided its bytes by 70 ms plus the 100 ms that a throttle

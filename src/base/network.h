@@ -42,6 +42,8 @@ class Connection {
 
   // While paused, HandleBytes is not called and the peer sees back-pressure.
   virtual void SetReceivePaused(bool paused) = 0;
+  // True inside HandleBytes if its bytes filled the receive buffer, so that more have probably arrived.
+  virtual bool HasUnreadBytes() const { return false; }
 
   // Returns when the handshake of a client's connection finished or, until then, any handshake with the same
   // address. The handshakes of one process wait for each other, which is no silence of the peer.

@@ -145,7 +145,9 @@ static_assert(sizeof(FrameHeader) == 88 && std::endian::native == std::endian::l
 struct Frame {
   FrameHeader header;
   Buffer payload;
-  Duration receive_duration{};  // Of a background read's reply on a host: from its header to its last byte.
+  // Of a background read's reply that a host has waited for: from its header to its last byte.
+  Duration receive_duration{};
+  bool has_waited_for_bytes = false;  // The receiver emptied its socket while the payload was incomplete.
 };
 
 // Checks everything that does not depend on state: magic, enumerators, alignment and size limits.

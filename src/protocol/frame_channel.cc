@@ -26,7 +26,7 @@ void FrameChannel::Send(FrameHeader header, Buffer payload) {
 
 void FrameChannel::HandleBytes(std::span<const uint8_t> bytes) {
   const std::shared_ptr<const bool> is_open = is_open_;
-  while (*is_open) {
+  for (bool is_first_frame = true; *is_open; is_first_frame = false) {
     if (!has_header_) {
       if (!assembler_.FillMessage(bytes, GetHeaderBytes(frame_.header))) return;
       if (absl::Status status = ValidateFrameHeader(frame_.header); !status.ok())
@@ -35,7 +35,11 @@ void FrameChannel::HandleBytes(std::span<const uint8_t> bytes) {
       has_header_ = true;
       handler_.HandleHeader(frame_.header);
     }
-    if (!assembler_.FillMessage(bytes, frame_.payload.span())) return;
+    if (!assembler_.FillMessage(bytes, frame_.payload.span())) {
+      // After an earlier frame, the thread has that frame's work to do, and does not wait.
+      frame_.has_waited_for_bytes |= is_first_frame && !connection_->HasUnreadBytes();
+      return;
+    }
     has_header_ = false;
     handler_.HandleFrame(std::exchange(frame_, {}));
   }

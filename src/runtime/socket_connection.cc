@@ -85,7 +85,8 @@ void SocketConnection::Receive() {
   const ssize_t size = recv(socket_.descriptor.get(), destination, max_size, MSG_DONTWAIT);
   if (size < 0 && errno == EAGAIN) return;
   if (size <= 0) return Close(size == 0 ? CreatePeerClosedError() : CreateSocketError("recv", errno));
-  RecordTransfer(size, std::cmp_equal(size, max_size));
+  has_unread_bytes_ = std::cmp_equal(size, max_size);
+  RecordTransfer(size, has_unread_bytes_);
   const std::span<const uint8_t> bytes(destination, size);
   if (!socket_.tls) return receiver_->HandleBytes(bytes);
 

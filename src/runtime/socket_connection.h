@@ -40,6 +40,7 @@ class SocketConnection : public Connection {
   void SendCopy(std::span<const uint8_t> bytes) final;
   size_t GetUnsentByteCount() const final { return send_queue_.GetByteCount() + unsent_ciphertext_.size(); }
   void SetReceivePaused(bool paused) final;
+  bool HasUnreadBytes() const final { return has_unread_bytes_; }
 
  private:
   void Receive();
@@ -58,6 +59,7 @@ class SocketConnection : public Connection {
   SendWindow send_window_;
   Buffer unsent_ciphertext_;
   bool is_receive_paused_ = false;
+  bool has_unread_bytes_ = false;
   bool is_flush_pending_ = false;  // Posted to the loop, or waiting for `write_watcher_`.
   // While the send window is full, since a sleep would add to the round trip that limits the bandwidth.
   std::shared_ptr<const void> batching_suspension_;

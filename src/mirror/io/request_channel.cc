@@ -67,7 +67,8 @@ void RequestChannel::HandleFrame(Frame reply) {
         fmt::format("reply with request_id={} matches no request", reply.header.request_id)));
   }
   const std::unique_ptr<Request> request = queue.sent.Extract(key);
-  if (GetCreditClass(request->header) == CreditClass::kBackground)
+  // Otherwise the duration is the CPU time of this thread, and not the time of the link.
+  if (reply.has_waited_for_bytes && GetCreditClass(request->header) == CreditClass::kBackground)
     reply.receive_duration = clock_.GetTime() - background_header_time_;
   credits_.Release(request->header);
   while (!queue.unsent.empty() && credits_.CanAcquire(queue.unsent.front()->header)) {

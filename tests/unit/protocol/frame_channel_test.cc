@@ -19,7 +19,9 @@ struct LoopbackConnection : Connection {
   }
   size_t GetUnsentByteCount() const override { return bytes.size(); }
   void SetReceivePaused(bool) override {}
+  bool HasUnreadBytes() const override { return has_unread_bytes; }
 
+  bool has_unread_bytes = false;
   Receiver* receiver = nullptr;
   std::vector<uint8_t> bytes;
 };
@@ -54,6 +56,15 @@ TEST_F(FrameChannelTest, ReassemblesFramesFromAnySegmentation) {
     EXPECT_EQ(frames_[0].header.offset, kMiB);
     EXPECT_THAT(data, testing::ElementsAreArray(frames_[0].payload.data(), frames_[0].payload.size()));
     EXPECT_EQ(frames_[1].header.request_id, 7U);
+  }
+}
+
+TEST_F(FrameChannelTest, FrameHasWaitedOnlyIfTheSocketWasEmptied) {
+  channel_.Send({.type = FrameType::kWrite, .length = kBlockSize}, Buffer::AllocateZeroed(kBlockSize));
+  for (const bool has_unread_bytes : {false, true}) {
+    connection_->has_unread_bytes = has_unread_bytes;
+    DeliverInSegments(kSectorSize);
+    EXPECT_EQ(frames_.back().has_waited_for_bytes, !has_unread_bytes);
   }
 }
 
