@@ -22,6 +22,9 @@ The target's server states its fraction when it admits the resync. An older serv
 
 A larger window can exceed the target's credit. Such a copy used to be dropped, and read again in a later pass. It now waits on the host with its capture of guest writes, and is sent when an earlier copy ends.
 
+An independent model tester let the link collapse from 2,000 to 1 MiB/s at a fraction of 1. The copies in flight then held a guest for 4.1 s, or got the source ejected; at the default, and in 2.0.1, it waited 1.0-1.1 s.
+Limiting the unanswered reads to 1.75 MiB gave 2.5 s. A smaller limit would undo the window's gain on disks of 2 ms, so none was kept, and this is a known issue.
+
 ## Results
 
 `bench/bulk_copy.py --sparse --data-mib 640` on an idle virtual machine with 32 cores and one ext4 disk. Medians (ranges) of three alternating runs.
@@ -34,7 +37,7 @@ The raw disk copied 751 MiB/s (680-1,002) between two files, and wrote 632 (583-
 | **The window too** | 511 (503-623) | 0.71 (0.70-0.83) | 0.65 (0.65-0.75) | 0.47 (0.45-0.47) |
 
 Two series on another such machine ran out of time, and left one sample each: 187 MiB/s with neither change, on sparse files, and 224 with only the window, on written ones.
-So the link's limit had halved a move since 2.0.1 on that CPU. It still does so at a fraction of 0.5 or less, wherever the servers would allow more.
+So the link's limit had halved a move since 2.0.1 on that CPU. At lower fractions, that was [fixed later](host-link-limit.md#only-replies-that-the-thread-waits-for).
 On a busy machine with three cores, a move had 0.60 (0.53-0.75) against 0.55 (0.29-0.61) for 2.0.1.
 
 **Both targets are missed, the move's narrowly.** Nothing was changed for imports, whose differences above are noise.

@@ -132,6 +132,23 @@ TEST_F(UnlimitedMoveTest, GuestsDoNotWaitBehindCopiesOnALinkThatCollapses) {
   FinishMoveUnderLoad(20ms);
 }
 
+// An open bug. The slow sources leave the whole window to reads, whose replies precede those to the guest.
+TEST_F(UnlimitedMoveTest, DISABLED_GuestsWaitUnderTwoSecondsIfTheLinkCollapsesToOneMibPerSecond) {
+  StartMove();
+  for (SimulatedServer* server : {&server0_, &server1_})
+    server->SetExtraLatency(0, [](const SimulatedDiskOperation&) { return 10ms; });
+  world_.RunFor(8ms);
+  world_.network().LimitNode("host0", kMiB);
+  for (int index = 0; index < 20; ++index) {
+    const MonotonicTime start_time = world_.scheduler().GetTime();
+    Write({0, kBlockSize});
+    EXPECT_LT(world_.scheduler().GetTime() - start_time, 2s);
+  }
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
+  world_.network().LimitNode("host0", 64 * kGiB);
+  FinishMoveUnderLoad(20ms);
+}
+
 TEST_F(UnlimitedMoveTest, ContinuesAfterACrashOfTheTarget) {
   server2_.SetExtraLatency(0, [](const SimulatedDiskOperation&) { return 5ms; });
   StartMove();
