@@ -56,6 +56,21 @@ At a ratio of 1 it is refused instead, because that setting promises that no dis
 - Every run raised `VOLUME_DEGRADED` for up to a second, and I suspected the inheriting replacements. It happens at the end of any move: etcd's set has dropped the old replica, and the owner's
   stored status does not have the new one yet. Short moves only made it frequent. The check now recognizes that state. The decisions that can cost data still count only what both confirm.
 
+## An independent test
+
+An independent model tester spread 30 clones over six servers under verified writes, discards and write-zeroes, with snapshots, reverts and resizes of the clones. The runs added kills, freezes,
+flipped bits, lost writes, an old disk image, a restore of etcd, and deletions of the source or a copy volume, also with three replicas in quorum mode and with shared failure domains.
+Each ended with a scrub of every clone, a comparison with the clients' record, and another one without a source server. The skip gave no wrong block.
+
+**One flipped bit lost a sector of a snapshot**, in two of the first five runs with flips. It took no clone: any move did it if the replica that stayed had the damage. The old replica reconnects when it is
+retired, which is when the backfill starts. The backfill found no other holder, stored the sector as unreadable, and the complete copy let the controller delete the only intact one.
+
+| Fix | Verdict |
+| --- | --- |
+| Treat it as a read error, which counts as permanent after 60 s | Built. It fixed the move, but a rebuild still lost the sector if the old server returned after 80 s. |
+| Report such sectors as damage, so that the old replica stays | Rejected on paper. The server would have to store that, and a sector that no replica has would keep a move from ending. |
+| **Wait until every replica is reachable or declared lost**, as a revert does | Chosen. The volume's snapshots keep one copy fewer until then, and show the reason. |
+
 ## Open
 
 - A clone of a volume has a hidden snapshot of its own, so such clones form no family. Cinder's image cache makes that kind.

@@ -198,6 +198,31 @@ def test_scrub_and_revert_fail_for_a_snapshot_that_no_replica_can_read(start_clu
                "the checks have cleared")
 
 
+@pytest.mark.parametrize("cause", ["move", "rebuild"])
+def test_damaged_sector_of_a_snapshot_comes_from_the_replaced_replica(start_cluster, cause):
+    cluster = start_cluster(servers=3, disks_per_server=1, disk_size="256M")
+    contents = {"first": os.urandom(1 << 20), None: os.urandom(1 << 20)}
+    uri = create_written_volume(cluster, contents["first"])
+    cluster.run("snapshot", "create", "first", "vol0", "--wait")
+    write_volume(uri, contents[None])
+    cluster.run("cluster", "stop", "server1")
+    path = cluster.directory / "server1/data/disk0.img"
+    path.write_bytes(path.read_bytes().replace(contents["first"][:512], bytes(512)))
+    cluster.run("cluster", "start", "server1")
+    wait_until_settled(cluster)
+    if cause == "rebuild":
+        cluster.run("cluster", "kill", "server0")
+        write_volume(uri, contents[None])
+    cluster.run("volume", "move", "vol0", "--from", "server0")
+    if cause == "rebuild":
+        wait_until(lambda: "every reachable" in cluster.run_json("snapshot", "list")[0]["backfill_error"],
+                   "the backfill waits for server0")
+        cluster.run("cluster", "start", "server0")
+    cluster.run("volume", "wait", "vol0")
+    cluster.run("volume", "scrub", "vol0")
+    check_snapshots(cluster, contents)
+
+
 def test_concurrent_snapshots_stay_within_the_overcommit_limit(start_cluster):
     cluster = start_cluster(servers=2, disks_per_server=1, disk_size="256M",
                             set=["controller.overcommit_ratio=1"])

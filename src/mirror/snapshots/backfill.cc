@@ -93,6 +93,13 @@ void Backfill::SendRequest(Replica& target, const pb::SetSnapshotRequest& reques
 }
 
 void Backfill::WritePart(SnapshotPart part, StatusCallback callback) {
+  // A complete copy lets the controller delete a replaced replica, which may have the only intact sectors.
+  if (part.is_unreadable && !inventory_.AreAllListed()) {
+    return callback(absl::UnavailableError(
+        fmt::format("offset={} length={} is damaged on every reachable replica; restore the other one, or "
+                    "declare it lost",
+                    part.range.offset, part.range.length)));
+  }
   if (part.is_unreadable && part.may_be_temporary && !accepts_read_errors_) {
     return callback(absl::DataLossError(
         fmt::format("no replica can read offset={} length={}", part.range.offset, part.range.length)));
