@@ -52,7 +52,7 @@ An independent model tester took up both open points. The write-back cache bound
 | **The same with one buffer per segment, newest segment first** | Also 50. Kept, since many small aligned allocations can fragment the heap. |
 
 With both, the server then stays at 41 MiB per TB instead of 35. We had blamed the small allocations for that, wrongly.
-With `--disks 2 --volumes 34 --hosts 2 --slow-disks --full-logs --rate 11000 --load-seconds 8`, the peaks after two crashes were 71 and 69 MB per TB. The benchmark's working set is small; a burst without overwrites gains only the batch headers.
+With `--disks 2 --volumes 34 --hosts 2 --slow-disks --full-logs --rate 11000 --load-seconds 8`, the peaks after two crashes were 71 and 69 MB per TB, against 87 twice without the change. That is one run each, and neither reached the earlier 120. The benchmark's working set is small; a burst without overwrites gains only the batch headers.
 
 The run that had not ended was not reproduced. With 24 disks, empty logs and `--rate 130000` on three busy cores, both rounds ended with every read right, and the volumes healed within 10 s.
 But each restart took 42 s: that rate left 500,000 requests outstanding at the kill, and the restarted server had to serve them too. Such a backlog may also explain the earlier run. The benchmark now logs it.
