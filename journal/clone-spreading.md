@@ -60,7 +60,7 @@ At a ratio of 1 it is refused instead, because that setting promises that no dis
 
 An independent model tester spread 30 clones over six servers under verified writes, discards and write-zeroes, with snapshots, reverts and resizes of the clones. The runs added kills, freezes,
 flipped bits, lost writes, an old disk image, a restore of etcd, and deletions of the source or a copy volume, also with three replicas in quorum mode and with shared failure domains.
-Each ended with a scrub of every clone, a comparison with the clients' record, and another one without a source server. The skip gave no wrong block.
+A run ends with a scrub of every clone, a comparison with the clients' record, and another one without a source server. The skip gave no wrong block.
 
 **One flipped bit lost a sector of a snapshot**, in two of the first five runs with flips. It took no clone: any move did it if the replica that stayed had the damage. The old replica reconnects when it is
 retired, which is when the backfill starts. The backfill found no other holder, stored the sector as unreadable, and the complete copy let the controller delete the only intact one.

@@ -452,21 +452,25 @@ class DeepSnapshotScenario : public SnapshotScenario {
   DeepSnapshotScenario()
       : SnapshotScenario(
             {.disk_bytes_per_second = 100 * kMiB, .medium = {.size = 2560 * kGiB, .garbage_offset = kMiB}}) {}
+
+  // Each layer has every unit, and inherits three of its four blocks. The world checks the background limit.
+  void ScrubLayers(int layer_count) {
+    WriteMebibytes(0, 1);
+    for (int layer_index = 0; layer_index < layer_count; ++layer_index) {
+      CreateSnapshot();
+      for (uint64_t offset = 0; offset < kMiB; offset += 16 * kKiB) Write({offset, kBlockSize});
+    }
+    world_.RunFor(60s);  // For a checkpoint.
+    server0_.Crash();
+    server0_.Start();
+    WaitUntilSettled();
+    EXPECT_EQ(ScrubSnapshots().skipped_count(), 0);
+  }
 };
 
-// Each layer has every unit, and inherits three of its four blocks. The world checks the background limit.
-TEST_F(DeepSnapshotScenario, ReadsThroughEveryLayerStayWithinBackgroundLimit) {
-  WriteMebibytes(0, 1);
-  for (int layer_index = 0; layer_index < 32; ++layer_index) {
-    CreateSnapshot();
-    for (uint64_t offset = 0; offset < kMiB; offset += 16 * kKiB) Write({offset, kBlockSize});
-  }
-  world_.RunFor(60s);  // For a checkpoint.
-  server0_.Crash();
-  server0_.Start();
-  WaitUntilSettled();
-  EXPECT_EQ(ScrubSnapshots().skipped_count(), 0);
-}
+TEST_F(DeepSnapshotScenario, ReadsThroughEveryLayerStayWithinBackgroundLimit) { ScrubLayers(32); }
+
+TEST_F(DeepSnapshotScenario, DISABLED_ReadsThroughManyLayersStayWithinBackgroundLimit) { ScrubLayers(120); }
 
 class FullDiskSnapshotScenario : public SnapshotScenario, public testing::WithParamInterface<int> {
  protected:

@@ -61,5 +61,14 @@ TEST_F(MergeBudgetTest, MergeAndResyncShareTheBackgroundLimit) {
   EXPECT_GT(server_.service().GetReport().resync_bytes_total(), ToSeconds(duration) * kBackgroundLimit / 5);
 }
 
+TEST_F(MergeBudgetTest, DISABLED_ResyncHasPriorityOverMerge) {
+  const auto client = server_.OpenNewReplica(2);
+  client->StartClosedLoop(16, [&random = server_.scheduler.random()] {
+    return MakeWriteRequest({random.DrawIndex(32) * kMaxDataLength, 32 * kKiB}, 1, kBackgroundFlag);
+  });
+  server_.scheduler.RunFor(5s);
+  EXPECT_GT(server_.service().GetReport().resync_bytes_total(), 2 * kBackgroundLimit);
+}
+
 }  // namespace
 }  // namespace sidewinder
