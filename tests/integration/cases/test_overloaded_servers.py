@@ -1,4 +1,4 @@
-"""Whole servers with 24 disks are short of CPU time or bandwidth."""
+"""Whole servers with several disks are short of CPU time or bandwidth."""
 
 import os
 import subprocess
@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from case_helpers import check_promise
+from case_helpers import check_promise, known_bug
 from harness import MAX_GUEST_WAIT_MS
 
 pytestmark = pytest.mark.isolated
@@ -49,3 +49,21 @@ def test_server_whose_disks_are_all_slow_is_ejected(start_cluster, start_load):
     ejected_servers = {event["server"] for event in cluster.list_ejections()}
     check_promise(max_wait_ms <= MAX_GUEST_WAIT_MS and ejected_servers == {"server0"},
                   f"max_wait_ms={max_wait_ms:.0f} ejected_servers={ejected_servers}")
+
+
+@known_bug("a server whose disks share a limit that falls to 5% is ejected only by the rule for slow devices")
+def test_saturated_server_that_falls_to_five_percent_is_ejected_in_time(start_cluster, start_load):
+    cluster = start_cluster(servers=2, disks_per_server=4, hosts=2)
+    load = start_load(cluster.create_attached_volumes(4), rate=0, prefill=True, working_set="16M",
+                      closed_loop=True, queue_depth=16, request_size="16K", write_fraction=1, zero_fraction=0)
+    for server in ("server0", "server1"):
+        cluster.run("fault", "limit", server, "--iops", 400)
+    load.set_rate(1)
+    time.sleep(3)
+    load.start_phase("slow")
+    cluster.run("fault", "limit", "server0", "--iops", 20)
+    time.sleep(5)
+    status = load.get_status()
+    assert (status["wrong_read_count"], status["error_count"]) == (0, 0), status["failures"]
+    max_wait_ms = max(status["max_outstanding_age_ms"], status["phases"]["slow"]["all"]["max_ms"])
+    check_promise(max_wait_ms <= MAX_GUEST_WAIT_MS, f"max_wait_ms={max_wait_ms:.0f}")
