@@ -7,6 +7,9 @@ constexpr uint64_t kMaxJoinedBytes = 2 * kOperationCost;
 constexpr Duration kMinLagDelay = 40ms;
 constexpr Duration kMaxLagGap = 500ms;
 constexpr int kMaxLagGrowthFactor = 4;
+constexpr Duration kMinSlowSyncLatency = 25ms;
+constexpr int kMinSyncLatencyFactor = 4;
+constexpr int kAveragedWriteCount = 8;
 
 }  // namespace
 
@@ -43,6 +46,12 @@ bool DeviceModel::HasRoomForIdleWrite(uint64_t guest_write_count) const {
   return volatile_write_count_ <= guest_write_count + windows_[1].GetParallelCost() / kOperationCost;
 }
 
+bool DeviceModel::WouldWriteBackDelaySyncs() const {
+  return volatile_write_count_ > 0 &&
+         durable_write_latency_ >
+             std::max(kMinSlowSyncLatency, kMinSyncLatencyFactor * volatile_write_latency_);
+}
+
 void DeviceModel::RecordBacklog() {
   member_.backlog_end_time =
       loop_.GetTime() + std::max(RateHistory::kCurrentPeriod, 2 * windows_[1].base_latency());
@@ -66,6 +75,11 @@ void DeviceModel::FinishOperation(Operation& operation, bool is_successful) {
   CongestionWindow& window = windows_[operation.kind != OperationKind::kRead];
   operation.was_queued = window.FinishOperation(operation.window_state);
   if (!is_successful) return;
+  if (operation.kind == OperationKind::kVolatileWrite || operation.kind == OperationKind::kDurableWrite) {
+    Duration& latency =
+        operation.kind == OperationKind::kVolatileWrite ? volatile_write_latency_ : durable_write_latency_;
+    latency += (current_time - operation.start_time - latency) / kAveragedWriteCount;
+  }
   member_.device_operations.AddOperation(operation.byte_count, current_time);
   if (operation.kind == OperationKind::kDurableWrite)
     member_.mean_write_latency.store(window.mean_latency(), std::memory_order_relaxed);

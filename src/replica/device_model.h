@@ -33,6 +33,9 @@ class DeviceModel {
   bool CanJoinBatch(uint64_t byte_count) const;
   // True if one more volatile write would hardly delay later requests.
   bool HasRoomForIdleWrite(uint64_t guest_write_count) const;
+  // True if durable writes are slow and take several times as long as volatile ones. Each then passes the
+  // device's queue many times, as a file system's sync does, so write-back must form no queue at all.
+  bool WouldWriteBackDelaySyncs() const;
   // The bytes of started writes that the store has yet to send in a batch.
   void ReserveBytes(uint64_t byte_count) { reserved_bytes_ += byte_count; }
   void LimitReservation(uint64_t byte_count) { reserved_bytes_ = std::min(reserved_bytes_, byte_count); }
@@ -61,6 +64,9 @@ class DeviceModel {
   std::array<CongestionWindow, 2> windows_;  // Reads, and writes.
   uint64_t reserved_bytes_ = 0;
   uint64_t volatile_write_count_ = 0;
+  // Moving averages.
+  Duration volatile_write_latency_{};
+  Duration durable_write_latency_{};
   Duration last_delay_{};
   MonotonicTime last_delay_time_;
 };

@@ -252,7 +252,8 @@ bool FairQueue::StartNextFlow(CreditClass credit_class) {
   }
   // Write-back may queue at the device only where guests already do, or wait for it.
   if (has_write_back && write_back_time_ < best_time && model_.HasRoom(OperationKind::kVolatileWrite) &&
-      (HasWaitingGuest() || is_store_full || model_.HasRoomForIdleWrite(started_counts_[index]))) {
+      (is_store_full || (!model_.WouldWriteBackDelaySyncs() &&
+                         (HasWaitingGuest() || model_.HasRoomForIdleWrite(started_counts_[index]))))) {
     // While writers wait for write-back, it has their shares.
     const uint64_t weight = is_store_full ? direction.waiting_streams.size() : 0;
     ChargeFlow(write_back_time_, GetCost(disk_.StartHeldWrite()), std::max<uint64_t>(weight, 1),
