@@ -34,3 +34,50 @@ So the new design missed the target, and was no better than the old one. The sam
 
 **Wrong guess.** In an episode, a server's loops leave their two shared threads and stay on 24 of their own, because a loop moves only with nothing in flight. That looked like the cause.
 But the device slowed first, and the CPU time of the daemon with its kernel workers was about the same in both states.
+
+## With group commit, on 4 cores
+
+Three alternating pairs on other machines, at b95052a0. The hypervisor withheld up to 2.6 cores from single machines in every run. The probe storms were gone.
+
+| Run | Ejections without a fault | Longest wait, s | The same of quiet volumes |
+| --- | --- | --- | --- |
+| New | 38; 69; 70 | 16.6; 15.4; 17.1 | 3.5; 15.3; 4.5 |
+| bb4060c | 1; 4; about 80 | 10.1; 11.9; lost | 1.9; 1.8; lost |
+
+The script stopped the servers during the last read-back, so that run has no latencies. With that much withheld time, 4 cores cannot separate the code from the machines. All later runs have 6.
+
+## Syncs behind write-back
+
+On 6 cores the regression was plain: 434 and 583 ejections without a fault, against 7 for bb4060c, and most on servers with two idle cores.
+
+Each server's virtual disk slows to about 190 MB/s and 11,000 writes a second for 3-7 s, every 35 s, probably when the hypervisor writes back its cache. Both versions meet that.
+But the new code kept 150-250 operations at the device then, nearly all write-back, and 2.0.1 kept 25-115. Write-back may queue where guests do, so the more journal writes waited, the more it sent.
+A plain write then took 20-50 ms, and a durable one 400-1,100 ms, in no order. Hosts took those for hung writes.
+
+| Change | Journal writes in a slowdown, worst second's mean | Ejections without a fault |
+| --- | --- | --- |
+| None | 1,133; 989 ms | 434; 583 |
+| [At most three syncs per file at once](../experiments/flush_coalescer/README.md) | 1,344; 1,209 ms | 337; 77 |
+| None, after the changes for [a saturated shared device](overload-redesign.md) | 983 ms | 120 |
+| **That, and one write-back per disk while durable writes take over 25 ms and four times as long** | 348 ms | 0 |
+
+**Wrong guess.** The thousand concurrent syncs were expected to block each other. With 72 they were as slow, and a fast disk lost 7-35% at depth 128 in two of four pairs, and under 5% in the others.
+So each sync is slow by itself. The likely reason, not traced: this ext4 has no journal, write-back dirties the inodes continuously, and the files' syncs write their shared inode block one after another, each through the whole queue.
+
+The rule costs little: the device is the limit either way, and 24 disks with one write each still keep it busy. A full store lifts it.
+
+## The send window
+
+The suspect was its 64 KiB minimum. On a host machine whose tunnel had round trips of 45-59 ms, `ss` showed the busiest connections at their minimum, which is 180 KB with that MTU. That allows about 3.6 MB/s.
+The busiest volume writes 5 MB/s. It waited 4.9 s in that run and 15.9 s in another, while the second busiest stayed under 1 s. So the window does decide which volume waits on such a machine.
+
+But even its maximum of 416 KiB carries that volume only up to 85 ms, and machines that lose half of their CPU time have round trips of 150 ms. [A variant](../experiments/send_window/README.md) that ignores the varying part of the delay gained too little:
+
+| Longest wait of the busiest volume, s, three runs each | Product | Variant |
+| --- | --- | --- |
+| A relay that pauses for up to 60 ms | 0.9-1.3 | 1.1-2.3 |
+| Up to 140 ms | 4.4-5.3 | 4.3-4.6 |
+| A standing queue at 12 MB/s | 13.8-14.3 | 13.9-14.4 |
+
+On the cluster, two busy loops per host machine did not slow its tunnel: the product, the variant and no window at all stayed under 1.7 s. The window is unchanged.
+The customer's round trips are under 1 ms, where even the minimum allows 64 MB/s.
