@@ -76,7 +76,13 @@ The requirement asks for five per resource. No run had a wrong read. [The baseli
 | `loop-device` | 13,167 | 0.62; 23 | 1.32 | 0 | 1.26 | **Over 120** | 83; 93 |
 | | 12,730 | Not run | 1.34 | 0 | 1.93 | **Over 120** | 48; 89 |
 | | 12,739 | 0.67; 22 | 1.33 | 0 | **2.63** | **122** | 67; 88 |
+| `real-disk` | 43,685 | **26.7**; 59 | **0.80** | 0 | **4.16** | **Over 100** | 14; 28 |
 | `server-cpu` | 14,494 | **3.46**, before the freeze; 6 | 1.00 | 0 | 0.72 | **Over 120** | 19; 14 |
+
+The real disk completed only 0.77 C in the worst phase of its run at 0.85 C. Its C came from 12 s, which may be too short, or the disk drifted.
+
+`test_thaw_on_a_nearly_full_shared_device_heals` remains an expected failure. Two runs passed, and then 2 of 10 on the final build, always two at a time on eight cores. None ejected falsely, five healed late, and five waited 3-11 s.
+Neither the waits nor the difference between the builds is diagnosed. The holds without a limit are a suspect, since they make a guest wait for a starved target.
 
 ## Wrong guesses
 

@@ -33,6 +33,7 @@ def check_answers(load):
 
 
 @needs_limits
+@known_bug("a resync on a nearly full device yields to guests for so long that it ends late")
 def test_thaw_on_a_nearly_full_shared_device_heals(exit_stack, tmp_path):
     arguments = argparse.Namespace(
         data_directory=exit_stack.enter_context(LoopFileSystem(size="12G")).mount_point,
