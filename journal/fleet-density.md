@@ -58,13 +58,20 @@ A plain write then took 20-50 ms, and a durable one 400-1,100 ms, in no order. H
 | --- | --- | --- |
 | None | 1,133; 989 ms | 434; 583 |
 | [At most three syncs per file at once](../experiments/flush_coalescer/README.md) | 1,344; 1,209 ms | 337; 77 |
-| None, after the changes for [a saturated shared device](overload-redesign.md) | 983 ms | 120 |
-| **That, and one write-back per disk while durable writes take over 25 ms and four times as long** | 348 ms | 0 |
+| None, after the changes for [a saturated shared device](shared-device.md) | 983 ms | 120 |
+| **That, and one write-back per disk while durable writes take over 25 ms and four times as long** | 348; 596; 741 ms | 0; 3; 20 |
 
 **Wrong guess.** The thousand concurrent syncs were expected to block each other. With 72 they were as slow, and a fast disk lost 7-35% at depth 128 in two of four pairs, and under 5% in the others.
 So each sync is slow by itself. The likely reason, not traced: this ext4 has no journal, write-back dirties the inodes continuously, and the files' syncs write their shared inode block one after another, each through the whole queue.
 
 The rule costs little: the device is the limit either way, and 24 disks with one write each still keep it busy. A full store lifts it.
+The 3 ejections were of a server that had lost 3.3 of its 6 cores. The 20 were spread over ten servers, while one host machine lost 3.7.
+
+**It is not enough.** The median host machine's p99 stayed at 370-600 ms, against 89 and 159 for bb4060c, whose second run had no wait over 0.7 s. Both latencies rise together in a slowdown, so the rule often
+finds a ratio under four, and about 125 write-backs stay at the device. Release 2.0.1 meets the same slowdowns with a device latency of 2-4 ms, because its write-back keeps only 2 ms there while no guest waits in the scheduler.
+The next attempt should bound write-back by its own latency in that way, instead of by the number of guest writes. The files' allocated sizes are no cause: 83 MiB per disk against 93.
+
+The 113 machines were not used. The 25 have not passed, and they show the cause at a fifth of the cost.
 
 ## The send window
 

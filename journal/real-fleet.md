@@ -436,3 +436,41 @@ target then rose from 20 to 50 ms. We did not measure that change alone.
 Before servers shared threads, 25 machines with the same cores carried 88,000 IOPS with waits under 0.6 s and no ejection. At 143,000 they had 5 ejections, and with three busy loops beside each server 13 and 1.
 113 machines at 6b55d95 then had 966. Between the runs with 47 and 966, a quiet volume's write lost its excuse unless the overload is confirmed, and servers began to share threads.
 The next step is to run 32a7406, and `thread_sharing = "never"`, alternately with the current code on the same machines.
+
+## Runs on ext4 before release 3.0
+
+**No run had a wrong read or an I/O error.** Each size ran once, on empty disks, in steps of 10–20 s. The run on 4 cores is of commit 6b55d95, and ended with 40 volumes still
+degraded. The others predate commit ca316e9, and healed unaided.
+The peak is the reference load of 500 IOPS per host.
+
+| Machines | Step | Offered IOPS | Median host machine: p50 / p99 / longest, ms | Longest wait, s | Host machines over 2 s | Ejections without a fault |
+| --- | --- | --- | --- | --- | --- | --- |
+| 113: 800 hosts, 60 servers, 4 cores each | First load | 250,000 | 37 / 340 / 1,083 | **63** | **17** of 50 | **966** in all steps |
+| | Peak | 400,000 | 62 / 8,053 / 11,477 | **63** | **46** | |
+| | A server frozen | 400,000 | 61 / 11,274 / 17,744 | **53** | **50** | |
+| | Its resync | 400,000 | 66 / 13,019 / 16,547 | **39** | **50** | |
+| 113: 6 cores each | First load | 250,000 | 6 / 42 / 183 | 0.6 | 0 of 50 | 0 |
+| | Peak | 400,000 | 17 / 84 / 507 | **8.5** | **6** | 0 |
+| | A server frozen | 400,000 | 14 / 63 / 539 | **13.6** | **6** | 0 |
+| | Its resync | 400,000 | 14 / 63 / 206 | **18.2** | **5** | 0 |
+| 113: servers with 3 cores, host machines with 4 | First load | 250,000 | 44 / 217 / 1,161 | **8.3** | **2** of 50 | 0 |
+| | Peak | 400,000 | 109 / 6,476 / 10,129 | **48** | **50** | **45** |
+| | A server frozen | 400,000 | 77 / 3,272 / 4,601 | **39** | **30** | 0 |
+| | Its resync | 400,000 | 75 / 3,020 / 3,946 | **26** | **30** | **2** |
+| 25: 176 hosts, 13 servers, 3 and 4 cores | First load | 55,000 | 24 / 69 / 202 | 0.3 | 0 of 11 | 0 |
+| | Peak | 88,000 | 47 / 210 / 674 | **4.6** | **1** | 0 |
+| | A server frozen | 88,000 | 41 / 164 / 625 | **4.2** | **1** | 0 |
+| | Its resync | 88,000 | 39 / 120 / 373 | 1.5 | 0 | 0 |
+
+**On 4 cores, the overload targets were missed.** The hypervisor withheld 1.2 cores from the median server and 0.9 from the median host machine, and up to 2.6. Two servers had 598 of the
+ejections, and 898 blamed a write that waited outside any queue. The eight quietest volumes of a host waited over 2 s on 37 machines, and at most 6.1 s. These were other machines
+than in the runs below, so it is unknown how much of the difference is due to the later detector and to shared threads.
+
+**With 6 cores, no healthy replica was ejected, and 43 of 50 host machines kept the 2 s.** The hypervisor withheld 0.3–1.9 cores from the other seven, against 0.2 from the
+median machine. They still had about two idle cores or more, and their median latency stayed under 70 ms. The probable limit is the tunnel, whose round trip bounds what the busiest volume can
+send through its [send window](../docs/overload.md#where-requests-wait). That was not traced, and the quiet volumes' waits were not recorded separately.
+
+**Servers with 3 cores lack the capacity for the peak, and 47 of their 24,000 replicas were ejected.** The median server had 0.27 idle cores and lost 0.46 to the hypervisor. Those with the
+most ejections moved 87–139 MiB/s at that time, against the median's 232. The evidence was a peer with four times the capacity (33), a second without progress (11) and a late write (3).
+
+The run on 25 machines preceded the server's lag reports and had a smaller send window.
