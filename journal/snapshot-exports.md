@@ -58,6 +58,13 @@ The target is 4. The worst case misses it: units of 16 KiB give 3.9, and the bit
 
 `snapshot export --since` takes 0.1 s for that volume, and 1.1 s for an empty one of 2 TiB. Just after a freeze it took 4.2 s, the timeout for creating a replica. It now gives up a server after 1.5 s if another has answered, and takes 1.6 s.
 
+## Independent test
+
+An independent model tester compared the dirty bitmap and the result of `qemu-img convert -B` with a model of the volume, and found no omitted change. `test_incremental_backups.py` keeps the fixed histories.
+Six random ones of 30 s mixed kills, rebuilds, moves, reverts, resizes and deletions. A map of 15,000 scattered changes was right too, and so were 25 groups that were cut between handovers.
+
+It found that `volume create --from-volume` accepted an export volume. That clone was 1 MiB larger than the snapshot, and ended with the bitmap. It is now refused, like `volume resize`.
+
 ## Open
 
 - An export that starts with one replica is rebuilt like any volume, which copies the snapshot even for a short backup.

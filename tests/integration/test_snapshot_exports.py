@@ -170,6 +170,8 @@ def test_refusals_change_nothing(cluster):
             ("snapshot export vol0 --host host0", "VOLUME@NAME"),
             ("snapshot unexport vol0@none --host host1", "vol0@none"),
             ("volume create snapshot-export.a --size 1M", "reserved"),
+            (f"volume create copy --from-volume {export['export_volume']}", "reserved"),
+            (f"volume resize {export['export_volume']} --size 20G", "reserved"),
             (f"volume attach {export['export_volume']} --host host0 --takeover", "reserved")):
         with pytest.raises(CommandError, match=message):
             cluster.run(*arguments.split())

@@ -12,6 +12,7 @@
 #include "controller/operations/snapshot_operations.h"
 #include "controller/operations/volume_creation.h"
 #include "controller/operations/volume_operations.h"
+#include "policy/clone_parents.h"
 #include "policy/fencing.h"
 #include "policy/replica_count.h"
 #include "policy/serial_assignment.h"
@@ -164,6 +165,7 @@ absl::StatusOr<pb::VolumeRecord> CloneSnapshot(const ControllerContext& context,
 
 absl::StatusOr<pb::VolumeRecord> CloneRequestedSource(const ControllerContext& context,
                                                       const CloneVolumeRequest& request) {
+  SW_RETURN_IF_ERROR(CheckNotCopyVolume(request.source_volume()));
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord source, context.store.ReadVolume(request.source_volume()));
   if (!request.source_snapshot().empty()) {
     SW_ASSIGN_OR_RETURN(const pb::SnapshotRecord* snapshot,

@@ -11,6 +11,7 @@
 #include "controller/operations/request_history.h"
 #include "controller/operations/restore_operations.h"
 #include "controller/operations/snapshot_exports.h"
+#include "policy/clone_parents.h"
 #include "policy/etcd_restart.h"
 #include "policy/layout_changes.h"
 #include "policy/maintenance.h"
@@ -206,6 +207,7 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
 
 absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
+  SW_RETURN_IF_ERROR(CheckNotCopyVolume(request.name()));
   WaitForAudits(context, request.name());
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
   if (WasRequestApplied(grown, request.request_id())) return ConfirmResize(context, grown);
