@@ -67,9 +67,21 @@ So each sync is slow by itself. The likely reason, not traced: this ext4 has no 
 The rule costs little: the device is the limit either way, and 24 disks with one write each still keep it busy. A full store lifts it.
 The 3 ejections were of a server that had lost 3.3 of its 6 cores. The 20 were spread over ten servers, while one host machine lost 3.7.
 
+The first version took the average of the write-backs' latency alone. When a whole device stepped to 300 ms, that average lagged, and misaligned writes on a small disk waited 2.2-2.5 s instead of 1.5-1.8.
+A running write-back's age now counts too, and one that is slower than the durable writes sets the average at once. One run in ten still waited 2.03 s, so the rule also applies only to disks in a file system, where its cause is.
+A latency step on a small disk file may still have that wait. The runs on 25 machines preceded that change.
+
 **It is not enough.** The median host machine's p99 stayed at 370-600 ms, against 89 and 159 for bb4060c, whose second run had no wait over 0.7 s. Both latencies rise together in a slowdown, so the rule often
 finds a ratio under four, and about 125 write-backs stay at the device. Release 2.0.1 meets the same slowdowns with a device latency of 2-4 ms, because its write-back keeps only 2 ms there while no guest waits in the scheduler.
 The next attempt should bound write-back by its own latency in that way, instead of by the number of guest writes. The files' allocated sizes are no cause: 83 MiB per disk against 93.
+
+Three more runs on other machines, whose disks slowed down less often, compared a threshold of 8 ms without any ratio. It is not in the product, since it would also hold for a device that is slow as a whole.
+
+| Bound | Journal writes, worst second's mean, ms | Ejections without a fault | Longest wait; of quiet volumes, s | Most withheld cores: a server; a host machine |
+| --- | --- | --- | --- | --- |
+| 8 ms | 135 | 123, all in the first load | 7.9; 4.9 | 4.2; 3.6 |
+| 25 ms and four times | 369 | 3 | 3.3; 2.2 | 2.8; 3.7 |
+| 8 ms | 68 | 0 | 3.1; 0.8 | 2.7; 3.9 |
 
 The 113 machines were not used. The 25 have not passed, and they show the cause at a fifth of the cost.
 

@@ -47,9 +47,21 @@ bool DeviceModel::HasRoomForIdleWrite(uint64_t guest_write_count) const {
 }
 
 bool DeviceModel::WouldWriteBackDelaySyncs() const {
+  const Duration latency = std::max(volatile_write_latency_, loop_.GetTime() - volatile_progress_time_);
   return volatile_write_count_ > 0 &&
-         durable_write_latency_ >
-             std::max(kMinSlowSyncLatency, kMinSyncLatencyFactor * volatile_write_latency_);
+         durable_write_latency_ > std::max(kMinSlowSyncLatency, kMinSyncLatencyFactor * latency);
+}
+
+void DeviceModel::RecordWriteLatency(OperationKind kind, Duration latency) {
+  if (kind == OperationKind::kDurableWrite) {
+    durable_write_latency_ += (latency - durable_write_latency_) / kAveragedWriteCount;
+    return;
+  }
+  volatile_progress_time_ = loop_.GetTime();
+  // The whole device has slowed down. At one write at a time, the average would take seconds to show that.
+  const bool is_as_slow_as_syncs = latency > std::max(durable_write_latency_, kMinSlowSyncLatency);
+  volatile_write_latency_ +=
+      (latency - volatile_write_latency_) / (is_as_slow_as_syncs ? 1 : kAveragedWriteCount);
 }
 
 void DeviceModel::RecordBacklog() {
@@ -62,7 +74,8 @@ DeviceModel::Operation DeviceModel::StartOperation(OperationKind kind, uint64_t 
   clock_.BeginOperation();
   if (kind == OperationKind::kDurableWrite && !is_progress_probe)
     reserved_bytes_ -= std::min(reserved_bytes_, byte_count);
-  volatile_write_count_ += kind == OperationKind::kVolatileWrite;
+  if (kind == OperationKind::kVolatileWrite && volatile_write_count_++ == 0)
+    volatile_progress_time_ = loop_.GetTime();
   return {kind, byte_count, loop_.GetTime(),
           windows_[kind != OperationKind::kRead].StartOperation(is_progress_probe ? 0 : GetCost(byte_count),
                                                                 kind == OperationKind::kDurableWrite)};
@@ -75,11 +88,8 @@ void DeviceModel::FinishOperation(Operation& operation, bool is_successful) {
   CongestionWindow& window = windows_[operation.kind != OperationKind::kRead];
   operation.was_queued = window.FinishOperation(operation.window_state);
   if (!is_successful) return;
-  if (operation.kind == OperationKind::kVolatileWrite || operation.kind == OperationKind::kDurableWrite) {
-    Duration& latency =
-        operation.kind == OperationKind::kVolatileWrite ? volatile_write_latency_ : durable_write_latency_;
-    latency += (current_time - operation.start_time - latency) / kAveragedWriteCount;
-  }
+  if (operation.kind != OperationKind::kRead)
+    RecordWriteLatency(operation.kind, current_time - operation.start_time);
   member_.device_operations.AddOperation(operation.byte_count, current_time);
   if (operation.kind == OperationKind::kDurableWrite)
     member_.mean_write_latency.store(window.mean_latency(), std::memory_order_relaxed);

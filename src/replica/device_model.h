@@ -56,6 +56,7 @@ class DeviceModel {
 
  private:
   void RecordThreadDelay(Duration delay);
+  void RecordWriteLatency(OperationKind kind, Duration latency);
 
   EventLoop& loop_;
   DiskGroup& group_;
@@ -64,6 +65,7 @@ class DeviceModel {
   std::array<CongestionWindow, 2> windows_;  // Reads, and writes.
   uint64_t reserved_bytes_ = 0;
   uint64_t volatile_write_count_ = 0;
+  MonotonicTime volatile_progress_time_;  // The last completion of one, or the start after none was running.
   // Moving averages.
   Duration volatile_write_latency_{};
   Duration durable_write_latency_{};

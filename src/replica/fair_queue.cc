@@ -252,7 +252,7 @@ bool FairQueue::StartNextFlow(CreditClass credit_class) {
   }
   // Write-back may queue at the device only where guests already do, or wait for it.
   if (has_write_back && write_back_time_ < best_time && model_.HasRoom(OperationKind::kVolatileWrite) &&
-      (is_store_full || (!model_.WouldWriteBackDelaySyncs() &&
+      (is_store_full || (!(disk_.IsInFileSystem() && model_.WouldWriteBackDelaySyncs()) &&
                          (HasWaitingGuest() || model_.HasRoomForIdleWrite(started_counts_[index]))))) {
     // While writers wait for write-back, it has their shares.
     const uint64_t weight = is_store_full ? direction.waiting_streams.size() : 0;

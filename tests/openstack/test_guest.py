@@ -166,6 +166,9 @@ def evacuate_running_instance(instance):
     old_host.start_nova_compute()
     wait_until(lambda: not old_host.run("virsh", "list", "--all", "--uuid").strip(),
                "Nova has removed the old domain", TIMEOUT_SECONDS, interval=1)
+    # Nova refuses to force the host up until it has also completed the evacuation's record.
+    wait_until(lambda: not api.get("compute", "/os-migrations?status=done")["migrations"],
+               "Nova has completed the evacuation", TIMEOUT_SECONDS, interval=1)
     api.request("PUT", "compute", f"/os-services/{service['id']}", json={"forced_down": False})
 
 

@@ -65,9 +65,12 @@ int CountWriteBacksBesideSyncs(Duration sync_latency) {
   Scheduler scheduler;
   SimulatedLoop loop(scheduler);
   SimulatedMedium medium(scheduler);
-  SimulatedDisk disk(loop, medium, {.get_extra_latency = [&](const SimulatedDiskOperation& operation) {
-                       return operation.range.offset == 0 ? sync_latency : Duration(10ms);
-                     }});
+  SimulatedDisk disk(loop, medium,
+                     {.get_extra_latency =
+                          [&](const SimulatedDiskOperation& operation) {
+                            return operation.range.offset == 0 ? sync_latency : Duration(10ms);
+                          },
+                      .is_in_file_system = true});
   DiskGroup group({.server_bandwidth_bytes_per_second = kGiB}, 1);
   MonitoredDisk monitored_disk(loop, disk, group, group.GetMember(0));
   const FairQueue queue(
