@@ -1,10 +1,10 @@
 # Journal
 
-One file per decision: the problem, each option's numbers, and what went wrong. Each `bug-*.md` covers one bug: its finder, symptom, cause, fix and test.
+One file per decision: the problem, each option's numbers, and what went wrong. [Bugs](bugs/README.md) have one file each, grouped by component.
 
 ## Baseline
 
-The tag `baseline` is commit 8876db6, the first on which a Linux guest ran through a freeze and the outage scenarios passed. The
+The baseline is commit 8876db6, the first on which a Linux guest ran through a freeze and the outage scenarios passed. The
 demo and the input checks were first verified on later commits.
 
 | At `baseline`, on a busy machine with disks on tmpfs | Result |

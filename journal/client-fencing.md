@@ -4,7 +4,7 @@
 
 QEMU's NBD client repeats its requests after a reconnect, up to 16 s later, and exits on SIGTERM only once they have completed. It sends 16 at a time, so a host cannot tell an old
 write from a new one. Release 2.0.1 had one timer or special case per failure, and seven known ways to lose or drop a client's write. The largest was a wait of 17 s for absent clients
-([bug-terminated-vm-overwrites-successor.md](bug-terminated-vm-overwrites-successor.md)). An independent model tester showed that it delayed a healthy guest by 7 s, and did not protect:
+([terminated-vm-overwrites-successor.md](bugs/migration/terminated-vm-overwrites-successor.md)). An independent model tester showed that it delayed a healthy guest by 7 s, and did not protect:
 behind `--iops 50` or a 250 ms disk, the old VM needed longer than the wait's last 500 ms to drain its queue.
 
 ## On one host
@@ -68,7 +68,7 @@ The sequences need neither contact nor a clock, and no list of sources. Comparin
 | A VM whose first write arrives while the peer holds one is never revoked | The model found the same loss of the live VM without it, in 11 steps, after I had argued it away by timing. |
 | The source's host keeps the volume until the peer has answered | A first version made the destination ask before each handover. That delayed a live VM in a partition, and still raced with a partition that began after the answer. |
 
-Two further cases of [bug-terminated-destination-write.md](bug-terminated-destination-write.md) needed other means:
+Two further cases of [terminated-destination-write.md](bugs/migration/terminated-destination-write.md) needed other means:
 
 - **The destination's daemon is down until the resumed source has exited.** The two histories in that entry are equal up to the source's exit, and 2.0.1 ran the write then. But they differ afterwards:
   a completed migration is followed by the detach of the source's host. So a VM's write now waits for that detach, and fails if another client writes there first. The cost falls on a migration that ends within 3 to 18 s of a

@@ -76,4 +76,4 @@ A foreign node that has no other controller, and reaches an empty etcd while all
 
 ## Tests
 
-tests/integration/test_cluster_identity.py. The simulator does not model the id, since its nodes share one process.
+tests/integration/control_plane/test_cluster_identity.py. The simulator does not model the id, since its nodes share one process.

@@ -44,7 +44,7 @@ The rack of the first section, on three shared cores and tmpfs, with `rebuild_de
 | Power loss | 0 | 0.8 s | within 17 s | 618 ms |
 | Partition, three runs | 0 | 2.0 to 2.5 s | within 20 to 21 s | 1,005 to 1,011 ms |
 
-The host domains remove the waits, and the new count starts the rebuilds. In three earlier runs of the partition, commands failed, from [two bugs of the test relay](bug-detach-crash.md).
+The host domains remove the waits, and the new count starts the rebuilds. In three earlier runs of the partition, commands failed, from [two bugs of the test relay](bugs/host/detach-crash.md).
 
 The rate needed no new limit. With 3 of 12 servers lost, disks limited to 50 MiB/s, 1,000 requests/s and 14 volumes of 50 MiB to rebuild, the rebuilds took 24 s. The busiest server copied at 17% of its bandwidth, and the guests' p99 rose
 from 3.7 to 7.4 ms, with a longest wait of 154 ms. That is one small run; a full rack was not measured.

@@ -113,7 +113,7 @@ But a sector page has room for an entry. So the sweep writes both kinds of page,
 Block pages fill the slots from the front, and each checkpoint quadruples the range that may be converted next. Numbering only the pages that cover data keeps a page's slot at or before its own sector pages,
 also in the scattered area of a disk from format 1. So only the first page has to pass through the log.
 
-A checksum of format 2 or 3 is converted as it is, without a read of its data. A page that had reverted before the upgrade stays undetected; see [that bug](bug-unversioned-page-trusted.md).
+A checksum of format 2 or 3 is converted as it is, without a read of its data. A page that had reverted before the upgrade stays undetected; see [that bug](bugs/store/unversioned-page-trusted.md).
 
 ### An independent test
 
@@ -139,7 +139,7 @@ The smallest disks were suspected of failing a mount that has to log both a full
 ## The reserved area stays optional
 
 The plan was to mount a disk read-only if it has no room for the area. [That was built](../experiments/mandatory_reserved_area/README.md), and saves 24 lines. But it stops the guests of such a disk during a rolling upgrade,
-and it fails `test_upgrade_takes_no_provisioned_space`, which brings back [a fixed bug](bug-upgrade-takes-provisioned-space.md). Neither the sweep nor the conversion needs it.
+and it fails `test_upgrade_takes_no_provisioned_space`, which brings back [a fixed bug](bugs/store/upgrade-takes-provisioned-space.md). Neither the sweep nor the conversion needs it.
 
 ## Misaligned writes on a slow disk
 

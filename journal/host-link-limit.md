@@ -42,7 +42,7 @@ A likely reason is that a window of 1 MiB leaves the thread idle for half of the
 
 ## A disk of unknown bandwidth
 
-Without `disk_bandwidth`, a rebuild of 600 MiB got 6.5% of a disk of 100 MiB/s. [The bandwidth check](bug-resync-exceeds-limit-of-slower-disk.md) divided its bytes by 70 ms plus the 100 ms that a throttle
+Without `disk_bandwidth`, a rebuild of 600 MiB got 6.5% of a disk of 100 MiB/s. [The bandwidth check](bugs/overload/resync-exceeds-limit-of-slower-disk.md) divided its bytes by 70 ms plus the 100 ms that a throttle
 may grant in advance, which is 41% of the truth on a disk without such a throttle.
 
 A longer check cannot help. To stay within 20% of any disk that it has not yet ruled out, a check may last 100 ms, and then proves 50%. Even 80 ms broke the limit in the simulator, at 20.6%, since

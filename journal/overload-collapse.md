@@ -142,4 +142,4 @@ plus twice its latency. Until it expires, the disk claims its old capacity. With
 The switch is no fix by itself: the sample protects a disk whose latency has risen, and those tests were not run without it.
 
 A server whose CPU quota falls from 0.2 to 0.01 cores has a similar regression, which is **not diagnosed**. Guests waited 1.8, 2.0 and 2.0 s at da9f91e, and 2.7, 3.2 and 4.6 s at 2.0.1. `trusts_old_reports`, which reverts
-[the rule on missing reports](bug-missing-report-counts-as-no-capacity.md), gave 1.5 and 2.2 s. But `no_sampled_rate`, which should not matter there, gave 1.6 and 2.3 s.
+[the rule on missing reports](bugs/overload/missing-report-counts-as-no-capacity.md), gave 1.5 and 2.2 s. But `no_sampled_rate`, which should not matter there, gave 1.6 and 2.3 s.

@@ -17,7 +17,7 @@ Nothing waits for a disk's thread without a deadline:
 - Connections for a disk that is not mounted are answered on a separate thread.
 - The state that disks share (last write time, the background budget) is atomics and a mutex that no I/O call holds.
 
-`tests/integration/test_kernel_freeze.py` checks this with `fsfreeze`: a whole server, one disk of 24, a disk frozen
+`tests/integration/overload/test_kernel_freeze.py` checks this with `fsfreeze`: a whole server, one disk of 24, a disk frozen
 before the server starts, and the log files.
 
 ## Shared threads

@@ -1,7 +1,7 @@
 # Status that tells the truth
 
 Using the product as an operator showed status that was falsely good or falsely alarming. Each case has a test in
-`tests/integration/test_status.py` or `test_etcd_space.py`. The rejected options were judged by reading, not built.
+`tests/integration/operations/test_status.py` or `test_etcd_space.py`. The rejected options were judged by reading, not built.
 
 | Problem and cause | Chosen | Rejected |
 | --- | --- | --- |

@@ -14,7 +14,7 @@ Release 2.0.1 had a rule for each symptom, a `socket-keeper` process that answer
 
 | Option | Result |
 | --- | --- |
-| More rules in the keeper | Two attempts had failed; see [the lost log](bug-restart-loses-dirty-log.md). |
+| More rules in the keeper | Two attempts had failed; see [the lost log](bugs/front-ends/restart-loses-dirty-log.md). |
 | Pass the socket to the next daemon, as systemd's descriptor store would | Not built. Nobody answers QEMU meanwhile, so a pause or a migration blocks its main loop, and a detach has no successor. A crash also loses a half-handled message. |
 | One proxy for all connections of a host | Not built. It saves 2.3 MiB per disk, but one failure or one blocking descriptor would affect every guest, and it could never be upgraded. |
 | **One proxy per connection** | Chosen. A Python prototype made eight expected failures pass. |
@@ -73,8 +73,8 @@ from the signal until a write of every guest had completed. Each release had thr
 | Proxy | 0.27–0.33 s | 0.29–0.39 s |
 
 **That version narrowly missed the target of 0.3 s** on these cores; the median is 0.31 s. The proxy's share is its retry interval of 10 ms. The old daemon takes 60–160 ms to exit, and the new one about 200 ms to start and to open 30 TLS connections.
-Of the exit, 50–130 ms is the kernel's teardown of the [AIO context that signals interrupts](bug-blocking-eventfd-stalls-host.md): a process that has only such a context took that long to die, and 1 ms without one.
-Much touched guest memory [adds to the exit](bug-touched-memory-delays-restart.md).
+Of the exit, 50–130 ms is the kernel's teardown of the [AIO context that signals interrupts](bugs/security/blocking-eventfd-stalls-host.md): a process that has only such a context took that long to die, and 1 ms without one.
+Much touched guest memory [adds to the exit](bugs/front-ends/touched-memory-delays-restart.md).
 
 Two later changes met it. Each pair is 18 restarts per version with the same script, alternately, on three busy cores:
 

@@ -23,7 +23,7 @@ inline absl::Status TryStartThread(absl::FunctionRef<void()> start_thread) {
 }
 
 // Use this for a thread that can end at once. glibc's pthread_detach reads the thread's stack after it has
-// let the thread free that stack, so std::thread::detach can crash. See journal/bug-detach-crash.md.
+// let the thread free that stack, so std::thread::detach can crash. See journal/bugs/host/detach-crash.md.
 inline absl::Status TryStartDetachedThread(absl::AnyInvocable<void()> task) {
   using ThreadTask = absl::AnyInvocable<void()>;
   auto* const argument = new ThreadTask(std::move(task));

@@ -8,7 +8,7 @@ namespace sidewinder {
 
 // Measures a lower bound of a device's current bandwidth, by durable writes to an unused area. They take less
 // than a fifth of what the device can serve in a second. See
-// journal/bug-resync-exceeds-limit-of-slower-disk.md.
+// journal/bugs/overload/resync-exceeds-limit-of-slower-disk.md.
 class BandwidthCheck {
  public:
   static constexpr Duration kTimeout = 1s;

@@ -1,4 +1,4 @@
-"""Shared by the tests in cases/, each of which reproduces one bug on real processes.
+"""Shared by the bug cases: tests that each reproduce one bug on real processes.
 
 A case states the bug's own assertion with check_promise, and its preconditions with `assert` or wait_until.
 While the bug is open, the case has the mark known_bug. A case that measures time or needs gigabytes has the

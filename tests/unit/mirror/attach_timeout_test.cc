@@ -52,7 +52,7 @@ TEST_F(AttachTimeoutTest, LateAttachWaitsForABacklogOfHandshakesAsLongAsForTheFi
   EXPECT_THAT(ListEjections(), testing::ElementsAre(testing::StartsWith("server1")));
 }
 
-// Seed 7435814. An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected
+// Seed 7435814. An open bug. tests/integration/overload/test_open_overload_bugs.py runs it as an expected
 // failure.
 TEST_F(AttachTimeoutTest, DISABLED_OpenTakesSeveralSlowRoundTrips) {
   // server1 opens before the network becomes slow.

@@ -457,7 +457,7 @@ TEST_P(InterruptedMergeTest, DeclarationOfLossEndsTheWaitForABadBlock) {
   FinishRequest(read);
 }
 
-// Seed 9111777. An open bug. tests/integration/cases/test_attach_after_power_loss.py expects it to fail.
+// Seed 9111777. An open bug. tests/integration/mirroring/test_attach_after_power_loss.py expects it to fail.
 TEST_P(InterruptedMergeTest, DISABLED_BadBlockDelaysNoOtherSector) {
   MakeTheOnlyCopyOfAWriteUnreadable();
   EXPECT_FALSE(KeepsWaiting(StartRead(), 60s));

@@ -25,7 +25,7 @@ TEST_F(DelayedAttachTest, RequestThatHasLostItsTwoSecondsLeavesAReplicaItsFullTi
   EXPECT_THAT(ListEjections(), testing::IsEmpty());
 }
 
-// An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
+// An open bug. tests/integration/overload/test_open_overload_bugs.py runs it as an expected failure.
 TEST_F(DelayedAttachTest, DISABLED_ReplicaGoesSilentBesideASlowSurvivor) {
   Write();
   for (SimulatedServer* server : {&server0_, &server1_}) {

@@ -59,7 +59,7 @@ TEST(LossyLinkTest, BacklogDoesNotExcuseTheLoss) {
   }
 }
 
-// An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
+// An open bug. tests/integration/overload/test_open_overload_bugs.py runs it as an expected failure.
 TEST(LossyLinkTest, DISABLED_LossOnBothPaths) {
   size_t ejection_count = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed)

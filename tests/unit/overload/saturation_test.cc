@@ -58,7 +58,7 @@ TEST(SaturationTest, SaturatedCpuSlowsDown) { ExpectSaturationCasePasses("slowdo
 
 TEST(SaturationTest, WorkUnderRisingLatency) { ExpectSaturationCasePasses("work-latency"); }
 
-// Open bugs. tests/integration/cases/test_open_overload_bugs.py runs them as expected failures.
+// Open bugs. tests/integration/overload/test_open_overload_bugs.py runs them as expected failures.
 TEST(SaturationTest, DISABLED_WorkUnderRisingLoadOnTwoDisks) { ExpectSaturationCasePasses("work-two-disks"); }
 
 TEST(SaturationTest, DISABLED_WorkUnderRisingLoadOnManyDisks) {

@@ -199,7 +199,7 @@ TEST(BackgroundLimiterTest, SaturationByResyncRevealsTheBandwidth) {
   EXPECT_GT(load.payload_fraction(), 0.82);
 }
 
-// An open bug. tests/integration/cases/test_open_overload_bugs.py runs it as an expected failure.
+// An open bug. tests/integration/overload/test_open_overload_bugs.py runs it as an expected failure.
 TEST(BackgroundLimiterTest, DISABLED_DiskSlowsDownBetweenBandwidthChecks) {
   BackgroundLoad load(1, 0, 0, {64 * kKiB});
   load.server.scheduler.RunFor(1200ms);
