@@ -38,6 +38,29 @@ The proposal's 200 lines failed as described below. The three bandwidth classes,
 
 What did change is the dependency: a wrong guess now only makes the window too large or too small. Probes follow the measured latency, and the host reads where a write has waited.
 
+## The rules of the window
+
+Reads and writes have a window each: what the device delivers within its base latency plus 50 ms. The base latency is the lowest recent mean. A wait of the disk's thread for a CPU is no sign of a queue, and counts
+towards the base latency only while the disk is not saturated.
+
+| Observation | Conclusion |
+| --- | --- |
+| No operation completes, nor an earlier one on another disk of the server | The base latency is that long, unless the next to complete started together with the last. |
+| Operations complete out of order | The latency is random, and up to 175 ms of it are no queue, unless its mean exceeds 375 ms. |
+| The mean exceeds 375 ms, and an operation of the last 4 s took less than half as long | All beyond 300 ms is a queue, whatever the other rows show. |
+| Write-back passes an earlier durable write | Nothing: a cache can complete it. |
+| The server's load has fallen by 40% or more, and five eighths of the latency would remain at no load | There is no queue, and the window reopens. |
+| Both have fallen | There is a queue. Once that has held for 1 s, the rows above no longer apply, since other servers may share it. |
+
+Every 2 s, all saturated disks of a machine lower their windows to a quarter for one round trip, to test for a queue.
+
+The fair queue has these further rules:
+
+- A volume's reads and writes take turns by their backlogs, at most 8 to 1. While a disk's reads take under 150 ms, it always accepts four of up to 64 KiB.
+- Write-back takes turns with the volumes, and forms no queue of its own while none of them waits.
+- A file system's syncs wait behind queued write-back. So while a disk file's durable writes take over 25 ms, and four times as long as write-back, write-back keeps one write at the device, unless the store is full.
+- A background copy that a guest's write must follow goes first.
+
 ## Where the proposal was wrong
 
 | Proposal | Built | Why |

@@ -48,6 +48,31 @@ The aim was half of the code, and that was **missed**.
 
 The rule for no progress is most of the rest. Its allowances for a lagging server come from [real machines](real-fleet.md), and nothing here could show that they are unnecessary.
 
+## The exact conditions
+
+**Queues.** On the link, a write counts as queued while its connection delivers earlier data. A queue needs a busy server: one with a backlog, or with 500 requests or 2 MiB per second.
+If both servers have a saturated disk, the deadline of a hung or slow write grows by eight times their mean write latency beyond 75 ms. The longer excess counts, up to three times the shorter.
+
+**Polls.** A host polls only after 275 ms without progress. It asks for a late write's report at intervals of a quarter of the write's age, up to 400 ms, and half as often while all replicas are late.
+
+**Capacities.**
+
+| The write waits for | The survivor must show four times | Load for the proof |
+| --- | --- | --- |
+| The disk | That disk's rate, and with one disk or all, the sum of the server's saturated disks, which may share a limit | The survivor's server probes its disks, if that takes at most 10,000 operations per second and its writes take under 100 ms. |
+| The server's CPU | The server's request rate | The host sends probe writes, which store nothing. |
+| The link | The server's request rate and the volume's write rate, since the host's own link may be the limit | The same |
+
+The host's probes last 800 ms, yield to real writes, and repeat after 10 s, or sooner if they succeeded or the slow server's rate has halved.
+Devices are not compared if the survivor's takes over 75 ms and over a third of the other's time, because they may share a queue. These are means of about 1 s, and for the survivor the longest of its disk's,
+its whole server's and its present silence. A survivor that waits for its CPU must also complete twice the real writes, and with over 100 ms of lag it is not compared with a link or a CPU.
+
+**Lag.** A server whose threads run over 40 ms late states that lag in every reply, and a host applies it to all its volumes there. With the excess over 40 ms:
+
+- The deadline of a hung or slow write grows by eight times the excess of either server, and the 1 s of silence by three times, to at most 5 s. Such a server gets few hedged reads.
+- 1.7 s without progress still eject a replica whose server confirms the stall, or answers none of the host's volumes. A survivor that lags by over 500 ms adds eight times the excess over that.
+- A poll that took over 1 s raises the lag to its round trip, at most eightfold, for twice that time.
+
 ## The simulator drained whole sockets
 
 A starved server answered polls after 1.1-3.3 s, with rates of zero, so no rule could work in time. One iteration of its loop received every connection's whole window. I began a receive limit for lagging servers, and found that

@@ -8,8 +8,18 @@ For example, the attach, the write path, the resync and the block copier all edi
 ## Options
 
 - Pass each component only the references that it needs. Not built: most need the replicas, the clock and the events, and it would protect no invariant.
-- Keep the context, but make its parts classes with private state and named operations. Chosen; [Architecture](../docs/architecture.md#code-layout) lists them.
+- Keep the context, but make its parts classes with private state and named operations. Chosen.
   The traces of 400 seeds, with every guest request, were identical before and after.
+
+| State | Owner |
+| --- | --- |
+| Roles of the replicas, membership records | `Membership` |
+| The fence, and whether the mirror serves | `AttachState` |
+| Write sequences | `WriteHistory` |
+| Where the in-sync replicas may differ from each other | `VolumeDivergence` |
+| Where one replica may differ from the in-sync ones | `ReplicaDifference` |
+| What a replica reported when it was opened, and the write mark that it must have | `OpenState`, `ExpectedMark` |
+| When an ejected replica may rejoin | `EjectionHistory` |
 
 ## Wake-ups
 
