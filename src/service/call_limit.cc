@@ -13,6 +13,7 @@ namespace sidewinder {
 namespace {
 
 std::atomic<int> max_node_call_count;
+std::atomic<int> node_call_count;
 
 // Of the call that this thread serves.
 struct RunningCall {
@@ -28,12 +29,16 @@ class CallCounter final : public grpc::Server::GlobalCallbacks {
     // Controllers and API clients may stop any volume anyway, and run calls for many nodes at once.
     if (!peer || peer->role == Role::kController || IsApiClient(peer->role)) return;
     std::atomic<int>& call_count = GetCallCount(*peer);
-    running_call = {.caller_call_count = &call_count, .exceeds_limit = ++call_count > max_node_call_count};
+    const int free_count = max_node_call_count - ++node_call_count;
+    running_call = {.caller_call_count = &call_count, .exceeds_limit = ++call_count > free_count};
     if (running_call.exceeds_limit) context->TryCancel();
   }
 
   void PostSynchronousRequest(grpc::ServerContext*) override {
-    if (std::atomic<int>* call_count = std::exchange(running_call, {}).caller_call_count) --*call_count;
+    if (std::atomic<int>* call_count = std::exchange(running_call, {}).caller_call_count) {
+      --*call_count;
+      --node_call_count;
+    }
   }
 
   std::atomic<int>& GetCallCount(const Identity& caller) {
@@ -56,8 +61,8 @@ void SetNodeCallLimit(int max_call_count) {
 
 absl::Status CheckNodeCallLimit() {
   if (!running_call.exceeds_limit) return absl::OkStatus();
-  return absl::UnavailableError(
-      fmt::format("the caller exceeds the limit of {} running calls", max_node_call_count.load()));
+  return absl::UnavailableError(fmt::format(
+      "the caller has more running calls than are free of the limit of {}", max_node_call_count.load()));
 }
 
 }  // namespace sidewinder

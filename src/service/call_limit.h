@@ -4,8 +4,8 @@
 
 namespace sidewinder {
 
-// Limits the running gRPC calls of each host and server in this process, since each call takes a thread. A
-// further call is cancelled. Call it before the first gRPC server is built.
+// Shares `max_call_count` running gRPC calls among hosts and servers, since each call takes a thread. A call
+// is cancelled if its caller would have more than remain free. Call it before the first gRPC server is built.
 void SetNodeCallLimit(int max_call_count);
 
 // Unavailable if the call that this thread serves exceeds the limit. gRPC runs its handler regardless.

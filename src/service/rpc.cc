@@ -131,7 +131,7 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
     size_t max_buffer_bytes) const {
   absl::StatusOr<FileDescriptor> listening_socket = ListenOnTcpAddress(listen_address);
   if (!listening_socket.ok()) return MakeListenError(listen_address);
-  SetNodeCallLimit(max_thread_count / 2);
+  SetNodeCallLimit(max_thread_count);
   grpc::ServerBuilder builder;
   using grpc::experimental::ExternalConnectionAcceptor;
   const std::shared_ptr<ExternalConnectionAcceptor> acceptor =

@@ -53,9 +53,9 @@ class RpcTransport {
   explicit RpcTransport(const std::optional<TlsConfig>& tls);
 
   // `services` must outlive the result. Each synchronous call in progress takes one thread; calls beyond
-  // `max_thread_count` fail with ResourceExhausted. With TLS, one host or server gets half of them, and
-  // RequestMeter limits each caller's connections and incomplete requests. gRPC cancels any calls once the
-  // buffers of all callers exceed `max_buffer_bytes`.
+  // `max_thread_count` fail with ResourceExhausted. With TLS, one host or server gets half of the free ones,
+  // and RequestMeter limits each caller's connections and incomplete requests. gRPC cancels any calls once
+  // the buffers of all callers exceed `max_buffer_bytes`.
   absl::StatusOr<std::unique_ptr<RpcServer>> StartServer(const std::string& listen_address,
                                                          const std::vector<grpc::Service*>& services,
                                                          int max_thread_count = 512,

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 
-from case_helpers import MIB, check_promise, get_released_executable, wait_for_promise
+from case_helpers import MIB, check_promise, get_released_executable, known_bug, wait_for_promise
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from harness.debian_programs import unpack_qemu
 from restore_helpers import retry_command
@@ -867,6 +867,23 @@ def test_resumed_source_keeps_its_disk_while_its_destination_requests_it_in_a_pa
     cluster.run("cluster", "heal")
     destination.process.wait(timeout=60)
     check_promise(source.read_data(offset) == NEW_DATA, "the destination has overwritten its source")
+
+
+@known_bug("a resumed source whose daemon restarts waits for contact with its destination's host")
+def test_resumed_source_writes_after_its_daemon_restarts_in_a_partition(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
+    _, source, destination = migrate_and_limit_iops(cluster, exit_stack)
+    cluster.run("volume", "limit", "vol0", "--iops", 0)
+    cluster.run("cluster", "partition", "host0", "host1")
+    source.run_qmp("cont")
+    source.write_data(0, NEW_DATA)
+    destination.submit_request(0, destination.WRITE, MIB, data=OLD_DATA)
+    time.sleep(3)
+    restart_node(cluster, "host0")
+    try:
+        source.write_data(0, NEW_DATA, timeout=10)
+    except TimeoutError:
+        check_promise(False, f"the source has waited 10 s: {get_wait_reason(cluster)}")
 
 
 def test_vm_migrates_back_and_forth_beside_its_stopped_sources(cluster, exit_stack):

@@ -6,7 +6,7 @@ from contextlib import suppress
 import nbd
 
 import wire_clients as wire
-from case_helpers import KIB, MIB, check_promise, wait_for_promise, wait_for_request
+from case_helpers import KIB, MIB, check_promise, known_bug, wait_for_promise, wait_for_request
 from harness import connect_nbd, wait_until
 
 SERVERS = ("server0", "server1")
@@ -47,6 +47,19 @@ def test_server_refuses_writes_beyond_the_volume(start_cluster):
             check_promise((status == wire.OK) == (offset < MIB), f"offset={offset} got status={status}")
     with connect_nbd(uri) as client:
         client.pwrite(b"y" * 8 * MIB, 0)
+
+
+@known_bug("a grant permits snapshots that no controller has ordered")
+def test_server_refuses_a_snapshot_that_no_controller_has_ordered(start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1, hosts=1)
+    create_written_volume(cluster)
+    cluster.run("cluster", "kill", "host0")
+    connection = wire.DataConnection(cluster.directory / "host0", wire.read_attachment(cluster, "host0"))
+    assert connection.open_stream()[0] == wire.OK
+    description = {1: wire.Fixed64(1), 2: 64 * MIB, 6: "unordered", 7: wire.Fixed64(1)}
+    connection.send_request(wire.SEAL, wire.encode_message(description), sequence=1)
+    status, _ = connection.send_request(wire.SET_SNAPSHOT, wire.encode_message({1: 1, 2: description}))
+    check_promise(status != wire.OK, "the server has confirmed the snapshot")
 
 
 def test_replica_that_missed_a_resize_accepts_the_new_range(start_cluster):

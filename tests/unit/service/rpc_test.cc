@@ -76,12 +76,12 @@ TEST_F(RpcTest, AuthorizesByRoleAndName) {
   EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host0", Role::kServer}))), kPermissionDenied);
 }
 
-// Holds each call of host0 until `release` opens.
+// Holds each call of host0 and host1 until `release` opens.
 struct BlockingService : pb::ServerService::Service {
   grpc::Status ListReplicas(grpc::ServerContext* context, const pb::ListReplicasRequest*,
                             pb::ListReplicasReply*) override {
     const absl::Status status = RequireRole(*context, {Role::kHost});
-    if (status.ok() && GetPeerIdentity(*context)->name == "host0") {
+    if (status.ok() && GetPeerIdentity(*context)->name <= "host1") {
       ++blocked_call_count;
       release.wait();
     }
@@ -92,25 +92,34 @@ struct BlockingService : pb::ServerService::Service {
   std::latch release{1};
 };
 
-TEST_F(RpcTest, OneHostCannotTakeAllThreads) {
+TEST_F(RpcTest, HostsCannotTakeAllThreads) {
   constexpr int kThreadCount = 32;
   BlockingService service;
   const auto server = RpcTransport(server_tls_).StartServer(address_, {&service}, kThreadCount).value();
-  FailoverClient client = Connect(authority_.IssueFiles({"host0", Role::kHost}));
-  const auto call = [&] { return client.Call(&Stub::ListReplicas, pb::ListReplicasRequest(), 60s).status(); };
+  FailoverClient first_client = Connect(authority_.IssueFiles({"host0", Role::kHost}));
+  FailoverClient second_client = Connect(authority_.IssueFiles({"host1", Role::kHost}));
+  const auto call = [](FailoverClient& client) {
+    return client.Call(&Stub::ListReplicas, pb::ListReplicasRequest(), 60s).status();
+  };
   std::atomic<int> failed_call_count = 0;
   std::vector<std::jthread> threads;
-  for (int call_count = 1; call_count <= kThreadCount; ++call_count) {
-    threads.emplace_back([&] { failed_call_count += call().ok() ? 0 : 1; });
-    while (service.blocked_call_count + failed_call_count < call_count) std::this_thread::sleep_for(1ms);
-  }
+  const auto start_calls = [&](FailoverClient& client, int call_count) {
+    for (int index = 0; index < call_count; ++index) {
+      threads.emplace_back([&] { failed_call_count += call(client).ok() ? 0 : 1; });
+      while (service.blocked_call_count + failed_call_count < std::ssize(threads))
+        std::this_thread::sleep_for(1ms);
+    }
+  };
+  start_calls(first_client, kThreadCount);
   EXPECT_EQ(service.blocked_call_count, kThreadCount / 2);
-  EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host1", Role::kHost}))), absl::StatusCode::kOk);
+  start_calls(second_client, kThreadCount);
+  EXPECT_EQ(service.blocked_call_count, kThreadCount * 3 / 4);
+  EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host2", Role::kHost}))), absl::StatusCode::kOk);
   service.release.count_down();
   threads.clear();
-  EXPECT_EQ(failed_call_count, kThreadCount / 2);
+  EXPECT_EQ(failed_call_count, kThreadCount * 5 / 4);
   // The server counts a call until shortly after its reply.
-  for (int attempt = 0; !call().ok(); ++attempt) ASSERT_LT(attempt, 1000);
+  for (int attempt = 0; !call(first_client).ok(); ++attempt) ASSERT_LT(attempt, 1000);
 }
 
 TEST_F(RpcTest, RefusesUnauthenticatedPeers) {
