@@ -35,6 +35,21 @@ For the same reason the rebuilt `ejection_count` leaves out the suspects of a te
 and since etcd keeps the maximum, a withdrawn ejection stayed counted. A listing cannot show whether a final record was committed, so
 that one counts, and the first record that an owner reports replaces the rebuilt count, even with a lower one.
 
+## The rules of the recovery
+
+| Subject | Rule |
+| --- | --- |
+| Cluster id | An etcd without one takes that of a controller which kept running, or of a node. The node must hold a disk or a volume that etcd knows. If etcd has no server or has recorded a restore, it is enough that the node has been refused for 2.5 s, and no refused node has another id. A new id is created only after the search, and while no node is refused. |
+| Search | Every disk is searched for volumes, however late it appears. Servers that kept running report the earlier list of servers. Until each known server is searched or declared lost, `status --wait` waits, no volume is created, and a call for an unknown volume returns `UNAVAILABLE`. |
+| Verification | A volume needs every replica that its latest label names. An owner that serves a guest is enough if the lists of over half of the servers show that its in-sync replica's server was not declared lost with `--allow-data-loss` since the attach. `volume show` says what a volume waits for. A detached volume that waits for a server can be deleted. |
+| Stale replicas | A replica that the highest membership record or the owner omits stays stale, whatever is declared lost, since its ejection may have been committed. If the survivor is then destroyed, use `volume salvage`. |
+| Size | With TLS, a larger size counts only if a label or a grant has it. |
+| Incomplete labels | If a replica has vanished, or the only in-sync one has restarted, a label may lack a later replica. Such a volume needs every server, and proof that none is unknown: the lists of over half of the servers, or `controller confirm-servers`. |
+| Owner | The holder of the latest grant stays the owner. If that host has not registered, the volume waits for it, or for a takeover. |
+| Loss | `server declare-lost` affects only the volumes that it lists. |
+| Names | A volume gives up its name only to one whose creation was later and confirmed, and not while a client is connected to it. The other volume gets its id as a suffix. |
+| Data | The recovery deletes nothing. What remains of deleted volumes is reported as orphaned. |
+
 ## Wrong guesses, all found by the simulator
 
 | Guess | What happened | Now |

@@ -25,6 +25,9 @@ A limit on the rate of rebuilds was rejected as the guard against storms: it wou
 Rebuilds for unavailable servers stop while too many are unavailable, and their timers restart, so the last servers to return
 get the full delay.
 
+A repair moves to another host after 10 s without service, and blocked repairs do not count toward a host's 64. Placement avoids the last eight servers on which a resync of the volume was given up.
+A maintenance ends at the time that the controller's clock gave it, or once the leader has observed it for its whole duration, so a clock that is set back does not extend it.
+
 ## What failed
 
 | Found by | Fault | Fix |

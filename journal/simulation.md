@@ -16,6 +16,36 @@ describes the simulator that was built instead. A seed takes about 30 ms of CPU 
 - **Shipped decision code only.** The attachment life cycle was moved out of the host daemon so that the simulator could
   run it. It held one of the data-loss bugs.
 
+## What the checks accept
+
+The simulator derives [health](../docs/guarantees.md#terms) from the faults that it injects: a replica is healthy while its server runs, its disk is mounted and has space, and its network path is intact and delays no segment by over 350 ms. The
+reference burst, a constant 300 ms and a single 300 ms pause all count as healthy, except on the 64 MiB disks that
+some runs use. In quorum mode, the 2 s bound also requires etcd or a second healthy replica. A third of the seeds have quorum volumes, and all with `--force change_fencing_mode`.
+
+While the volumes heal, the simulated operator attaches detached volumes, and declares a destroyed replica lost if an
+attach or a restore waits for it. It also confirms the list of servers, but never declares a restore.
+After 60 s it overwrites the lost sectors of a resyncing volume, but only while a resync keeps meeting a sector that it cannot verify.
+
+Some combinations destroy all evidence of the latest data, so that no protocol can answer correctly. The generator
+avoids them by four rules, in `tests/simulation/seeded/fault_rules.h`:
+
+1. A disk is rolled back only while the latest write marks are in the owner's state file or, after a clean detach, in
+   etcd. That holder survives until the damaged replica has left the in-sync set. The hosts are lost too only if etcd
+   holds the mark of a later mount.
+2. etcd's data directory is copied back only in runs whose controllers keep their wait after a start.
+3. Unless every volume is in quorum mode, `--allow-data-loss` is passed only if the server's
+   volumes have another in-sync replica.
+4. One disk per run corrupts its data, checksums, journal and metadata, but loses writes in only one of these areas. A mount must notice the loss of any record that was durable
+   for over 2 s. Damage to the last records before a crash looks like that crash, so a run ends if a mount meets it with neither the marks nor an intact in-sync peer left.
+
+A read may fail only on a sector that this disk reported as damaged while no intact in-sync replica existed, until a guest overwrites it. It must fail within 2 s.
+
+A volume whose last in-sync copy is destroyed need not heal, but must still give no wrong answer. The same holds if a journal block of that copy is unreadable at a mount,
+and no host has the marks that tell whether it held a write.
+
+30% of the seeds start some volumes with three replicas, and half use access grants. With `--snapshots`, the controller manages the snapshots in half of the seeds, and the test calls hosts and servers itself
+in the others. Scripted scenarios and 80% of the seeds skip the controller's wait after a start.
+
 ## Bugs found
 
 Wrong answers or lost data:
