@@ -5,6 +5,8 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+# Sanitizers find memory errors and data races. They are off because they slow the programs down severalfold.
+# The presets asan, tsan and fuzz turn them on for the tests; see journal/test-duration.md.
 set(SIDEWINDER_SANITIZERS "" CACHE STRING "Argument of -fsanitize=, or empty")
 # A cold build takes less than half the CPU time; see journal/test-duration.md.
 option(CMAKE_UNITY_BUILD "Compile each target as one translation unit" ON)

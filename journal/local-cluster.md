@@ -47,3 +47,13 @@ overrides the function that reports the core count. A host now has 19 threads.
 
 `cluster up` took 1.4 s with 3 servers, 1.6 s with 20, and 4.8 s with 20 servers and 400 hosts (one run each). With 20
 servers the directory holds 124 MB. `sidewinder --version` takes 26 ms, nearly all in the kernel and the dynamic loader.
+
+## Keys that a local cluster sets, and a deployed one does not by default
+
+These defaults were chosen for safety, and not by measurement.
+
+| Key | Why it is off by default |
+| --- | --- |
+| `create_disk_size` | A mistyped path or an unmounted file system would become a new, empty disk instead of an error. |
+| `metrics_address` | The endpoint speaks plain HTTP without authentication, so the operator must choose who can reach it. |
+| `dashboard_address` | The page speaks plain HTTP, and shows the names of all volumes and nodes. |

@@ -65,6 +65,12 @@ Not tried: keeping confirmation requests out of the polling policy's statistics.
 Quorum volumes may have a replica in their host's rack, so a lost rack can take both. The [suspension of an owner](owner-suspension.md) required every in-sync server to have lost it, and would have left them on one copy until a takeover.
 In quorum mode, all but one suffice: without those and etcd, the owner answers nothing. That model now has the mode too. `server ok-to-stop` uses the same condition.
 
+## A site's power loss
+
+A skip trusts etcd, and after a restart of everything etcd's data may be [an old copy](recovery-states.md#a-copy-of-etcds-data-directories). With one server dead, the nodes cannot rule that out, so the operator
+runs `controller confirm-etcd` once. `trust_etcd_after_restart` saves that command. It is off by default, because an old copy that nobody has declared can then cause stale reads.
+`test_site_power_loss_with_a_dead_server_needs_at_most_one_command` runs both settings.
+
 ## Other features
 
 | Feature | Why it needs no change |

@@ -10,7 +10,10 @@
 namespace sidewinder {
 
 struct DashboardConfig {
-  std::string address;      // Empty if there is no dashboard.
+  // Serves the web page. It is empty by default because the page uses plain HTTP. Set it to a loopback
+  // address on the controllers that operators reach through a tunnel or a TLS proxy. See
+  // journal/local-cluster.md.
+  std::string address;
   std::string credentials;  // USER:PASSWORD for HTTP basic authentication. Empty only on a loopback address.
 };
 

@@ -15,8 +15,8 @@ struct ControlPolicy {
   // etcd when a server fails. Turn it on where hosts and servers fail together. See journal/quorum-mode.md.
   bool is_quorum_default = false;
   // Saves the `controller confirm-etcd` after a site's power loss. It is off because an undeclared old copy
-  // of etcd's directories can then cause stale reads. Turn it on if nobody restores those. See the same
-  // entry.
+  // of etcd's directories can then cause stale reads. Turn it on if nobody restores those. See
+  // journal/quorum-mode.md.
   bool trusts_etcd_after_restart = false;
 
   // How long a new controller waits for the nodes' etcd positions before it acts on existing records. It has

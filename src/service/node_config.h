@@ -40,9 +40,14 @@ struct NodeConfig {
   Role role = Role::kHost;
   ListenConfig rpc;
   std::vector<std::string> controllers;
-  std::string metrics_address;  // Empty if there is no endpoint.
+  // Serves /metrics and /health. It is empty by default because the endpoint has no authentication. Set it
+  // wherever the daemon is monitored. See journal/local-cluster.md.
+  std::string metrics_address;
   std::string log_level = "info";
-  std::optional<TlsConfig> tls;  // Absent in plaintext.
+  // Absent with transport = "plaintext", which saves about a third of the transport's CPU time for large
+  // frames. That is off because anyone who reaches a port may then do anything. Turn it on only for
+  // benchmarks, or on a fully trusted network. See journal/tls-data-path.md.
+  std::optional<TlsConfig> tls;
 };
 
 // These functions record their errors in `reader`.

@@ -33,6 +33,8 @@ OPTIONS = [
                help="Lists the controllers and the certificate, in the format of Sidewinder's admin.toml."),
     cfg.StrOpt("sidewinder_image_host", default="$host",
                help="Name of the Sidewinder host daemon on this machine, through which images are copied."),
+    # kernel-nbd needs no driver in Nova. It is off because it is slower, and gives the host daemon root's
+    # capabilities. Choose it where Nova cannot be extended. See journal/openstack.md.
     cfg.StrOpt("sidewinder_frontend", default="vhost-user", choices=("vhost-user", "kernel-nbd"),
                help="How volumes reach guests. kernel-nbd is slower, and needs no Nova driver."),
     cfg.IntOpt("sidewinder_call_timeout", default=40, min=1,

@@ -20,7 +20,11 @@ struct ClusterOptions {
   uint64_t disk_size = 0;
   uint64_t server_bandwidth = 0;  // 0 means the sum over the disks.
   bool use_tls = true;
+  // Lets `cluster partition` and `cluster limit-link` work. It is off because the relay raises the
+  // latency 1.6 to 1.8 times. Turn it on to test network faults. See journal/local-cluster.md.
   bool enable_partitions = false;
+  // Lets `cluster power-loss` drop a server's unsynced writes. It is off so that benchmarks use the
+  // production disk path. Turn it on to test durability. See journal/local-cluster.md.
   bool enable_power_loss = false;
 };
 
