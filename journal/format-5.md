@@ -75,6 +75,10 @@ No run has covered a whole period of a full 4.6 TB disk.
 That log takes 99 MB of memory if no visit has cancelled any of it, and half of that in the steady state, within the 24 MiB per TiB that checksums had before.
 `bench/server_restart.py` with short logs took 20.7 and 19.9 s on three shared cores, against 21.2 and 20.8 s for format 4, and 26 MiB per TB in both.
 
+**The pace as shipped.** Each group has a phase that spreads the visits evenly. The period is a number of log blocks, each with 255 scattered writes: the least of 5/8 of the log, a quarter of the disk's
+page count, and 70% of the memory, rounded down to a power of two. Groups are visited early if the changes take over 55% of the memory. A visit also reads the short gaps between changed pages.
+The sweep keeps one operation in flight, and more only as far as it falls behind.
+
 ## The whole store on an idle machine
 
 This is one run of `bench/full_volumes.py --data-directory /var/tmp --seconds 5 --compare old EXECUTABLE` at its default sizes, with the cases below, on 32 cores and ext4 on a virtual disk. It compares efa9938a, with every
