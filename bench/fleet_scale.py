@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """The control plane at fleet size: real controllers and etcd, and hosts and servers without a data path.
 
-A few real hosts and two real servers run verified load throughout.
+A few real hosts and two real servers run verified load throughout. Meanwhile automatic moves take replicas
+out of their hosts' racks.
 """
 
 import argparse
@@ -33,6 +34,7 @@ def parse_arguments(command_line: Optional[Sequence[str]] = None) -> argparse.Na
     parser = create_argument_parser("fleet_scale", __doc__)
     parser.add_argument("--hosts", type=int, default=4000, help="fake host count")
     parser.add_argument("--servers", type=int, default=300, help="fake server count, with 24 disks each")
+    parser.add_argument("--racks", type=int, default=30, help="failure domain count of the fake nodes")
     parser.add_argument("--volumes", type=int, default=60_000, help="volume count")
     parser.add_argument("--clients", type=int, default=80, help="concurrent clients that create and attach")
     parser.add_argument("--processes", type=int, default=40,
@@ -235,7 +237,11 @@ def run_scenarios(arguments: argparse.Namespace, cluster: Cluster, run: FleetRun
     summary.add_figure("heartbeats", counters["heartbeat_count"])
     summary.add_figure("calls that nodes had to repeat", counters["failed_call_count"])
     summary.add_requirement("calls denied to an owner", counters["denied_call_count"])
-    summary.add_requirement("replicas being rebuilt", cluster.run_json("status")["moving_volume_count"])
+    status = cluster.run_json("status")
+    summary.add_requirement("replicas being rebuilt", status["moving_volume_count"] - sum(
+        move["cause"] == "move_cause_failure_domain" for move in status["moves"]))
+    summary.add_figure("replicas that automatic moves took out of their hosts' racks",
+                       counters["moved_replica_count"])
 
 
 def start_fake_nodes(arguments: argparse.Namespace, cluster: Cluster, index: int) -> "subprocess.Popen[str]":
@@ -243,7 +249,8 @@ def start_fake_nodes(arguments: argparse.Namespace, cluster: Cluster, index: int
                    if node["role"] == "controller"]
     counts = {name: len(range(index, getattr(arguments, name), arguments.processes))
               for name in ("hosts", "servers", "volumes", "clients")}
-    options = {"cluster": cluster.directory, "controller": controllers, "name_prefix": f"fake{index}-"}
+    options = {"cluster": cluster.directory, "controller": controllers, "name_prefix": f"fake{index}-",
+               "racks": arguments.racks}
     command = [str(BUILD_DIRECTORY / "bin/sidewinder-fake-fleet"), *format_options({**options, **counts})]
     return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 

@@ -56,11 +56,12 @@ class FakeFleet {
       return absl::InvalidArgumentError("unknown command " + command);
     }
     fmt::print(R"({{"replica_count":{},"heartbeat_count":{},"failed_call_count":{},)"
-               R"("denied_call_count":{},"pending_count":{},"slow_report_count":{}}})"
+               R"("denied_call_count":{},"pending_count":{},"slow_report_count":{},)"
+               R"("moved_replica_count":{}}})"
                "\n",
                replica_count, counters_.heartbeat_count.load(), counters_.failed_call_count.load(),
                counters_.denied_call_count.load(), counters_.pending_count.load(),
-               counters_.slow_report_count.load());
+               counters_.slow_report_count.load(), counters_.moved_replica_count.load());
     std::fflush(stdout);
     return absl::OkStatus();
   }
@@ -80,7 +81,8 @@ class FakeFleet {
     for (int index = 0; index < count; ++index) {
       const std::string name = fmt::format("{}{}{}", options_.name_prefix, GetRoleName(role), index);
       SW_ASSIGN_OR_RETURN(const TlsConfig tls, WriteCertificate({name, role}));
-      nodes.push_back(std::make_unique<Node>(name, tls, options_.controllers, counters_));
+      const std::string rack = fmt::format("rack{}", std::hash<std::string>()(name) % options_.rack_count);
+      nodes.push_back(std::make_unique<Node>(name, rack, tls, options_.controllers, counters_));
       nodes_.push_back(nodes.back().get());
       instance_services_[name] = CreateInstanceService({name, role});
     }

@@ -13,6 +13,7 @@ struct FakeFleetOptions {
   std::string name_prefix = "fake-";
   int host_count = 1;
   int server_count = 2;
+  int rack_count = 1;  // The hash of a node's name selects its failure domain.
   int volume_count = 1;
   int client_count = 1;  // Concurrent admin clients.
 };

@@ -5,6 +5,7 @@
 #include "controller/environment.h"
 #include "controller/events.h"
 #include "policy/placement.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -34,12 +35,13 @@ pb::VolumeActivity MakeActivity(VolumeId volume_id) {
 
 }  // namespace
 
-FakeNode::FakeNode(std::string name, const TlsConfig& tls, std::vector<std::string> controllers,
-                   FleetCounters& counters)
-    : name_(std::move(name)),
+FakeNode::FakeNode(std::string name, std::string failure_domain, const TlsConfig& tls,
+                   std::vector<std::string> controllers, FleetCounters& counters)
+    : failure_domain_(std::move(failure_domain)),
+      counters_(counters),
+      name_(std::move(name)),
       tls_(tls),
       controllers_(std::move(controllers)),
-      counters_(counters),
       client_(std::make_shared<FailoverClient>(RpcTransport(tls_), controllers_, Role::kController)) {}
 
 void FakeNode::StartHeartbeats(const std::string& control_address) {
@@ -121,6 +123,7 @@ absl::StatusOr<pb::HeartbeatReply> FakeServer::SendReports() {
   pb::ServerHeartbeat heartbeat;
   heartbeat.mutable_registration()->set_name(name());
   heartbeat.mutable_registration()->set_control_address(control_address_);
+  heartbeat.mutable_registration()->set_failure_domain(failure_domain_);
   heartbeat.mutable_registration()->set_data_address(control_address_);
   *heartbeat.mutable_etcd_position() = etcd_position_;
   {
@@ -146,18 +149,16 @@ grpc::Status FakeHost::ApplyAssignment(grpc::ServerContext*, const pb::ApplyAssi
 
   const std::lock_guard lock(mutex_);
   Volume& volume = volumes_[layout.volume_id()];
-  *volume.status.mutable_assignment() = request->assignment();
+  const bool is_new_layout =
+      volume.status.generation() == 0 || layout.revision() > volume.status.assignment().layout().revision();
+  if (layout.revision() >= volume.status.assignment().layout().revision())
+    *volume.status.mutable_assignment() = request->assignment();
   if (volume.status.generation() == 0) {
     volume.status.set_generation(grant->generation());
     *volume.status.mutable_activity() = MakeActivity(layout.volume_id());
     *volume.report.mutable_caller() = acquire.caller();
-    for (const auto& location : layout.replicas()) {
-      ReplicaReport& replica = *volume.status.add_replicas();
-      replica.set_replica_id(location.replica_id());
-      replica.set_state(ReplicaReport::IN_SYNC);
-    }
-    CommitMembership(volume);
   }
+  if (is_new_layout) CommitMembership(volume);
   *reply = volume.status;
   return grpc::Status::OK;
 }
@@ -174,11 +175,12 @@ int FakeHost::SetReplicasInSync(const std::string& server, bool is_in_sync) {
   int changed_count = 0;
   for (auto& [volume_id, volume] : volumes_) {
     const pb::VolumeLayout& layout = volume.status.assignment().layout();
-    for (int index = 0; index < volume.status.replicas_size(); ++index) {
-      if (layout.replicas(index).server() != server) continue;
+    for (const pb::ReplicaLocation& replica : layout.replicas()) {
+      const bool is_affected = is_in_sync ? replica.replica_id() == volume.ejected_replica_id
+                                          : IsInSync(volume.report.record(), replica.replica_id());
+      if (replica.server() != server || !is_affected) continue;
       ++changed_count;
-      volume.status.mutable_replicas(index)->set_state(is_in_sync ? ReplicaReport::IN_SYNC
-                                                                  : ReplicaReport::STALE);
+      volume.ejected_replica_id = is_in_sync ? 0 : replica.replica_id();
       volume.status.set_ejection_count(volume.status.ejection_count() + !is_in_sync);
       *pending_events_.add_events() = MakeEvent({.kind = is_in_sync ? "replica_rejoined" : "replica_ejected",
                                                  .volume = layout.name(),
@@ -192,6 +194,19 @@ int FakeHost::SetReplicasInSync(const std::string& server, bool is_in_sync) {
 
 void FakeHost::CommitMembership(Volume& volume) {
   pb::MembershipRecord& record = *volume.report.mutable_record();
+  volume.status.clear_replicas();
+  for (const pb::ReplicaLocation& location : volume.status.assignment().layout().replicas()) {
+    const bool is_in_sync =
+        volume.ejected_replica_id == 0
+            ? !location.retiring()
+            : location.replica_id() != volume.ejected_replica_id && IsInSync(record, location.replica_id());
+    counters_.moved_replica_count +=
+        location.retiring() && volume.ejected_replica_id == 0 && IsInSync(record, location.replica_id());
+    ReplicaReport& replica = *volume.status.add_replicas();
+    replica.set_replica_id(location.replica_id());
+    replica.set_state(is_in_sync ? ReplicaReport::IN_SYNC : ReplicaReport::STALE);
+    replica.set_is_connected(is_in_sync);
+  }
   record.set_generation(volume.status.generation());
   record.set_proposal_number(record.proposal_number() + 1);
   record.set_ejection_count(volume.status.ejection_count());
@@ -228,6 +243,7 @@ absl::StatusOr<pb::HeartbeatReply> FakeHost::SendReports() {
   pb::HostHeartbeat heartbeat;
   heartbeat.mutable_registration()->set_name(name());
   heartbeat.mutable_registration()->set_control_address(control_address_);
+  heartbeat.mutable_registration()->set_failure_domain(failure_domain_);
   heartbeat.mutable_registration()->set_socket_directory("/run/sidewinder/sockets");
   *heartbeat.mutable_etcd_position() = etcd_position_;
   {

@@ -16,6 +16,7 @@ struct FleetCounters {
   std::atomic<uint64_t> heartbeat_count = 0;
   std::atomic<uint64_t> slow_report_count =
       0;  // Heartbeats that took over 1 s, with the reports before them.
+  std::atomic<uint64_t> moved_replica_count = 0;
   std::atomic<uint64_t> failed_call_count = 0;
   std::atomic<uint64_t> denied_call_count = 0;  // Each would have stopped a real volume.
   std::atomic<int64_t> pending_count = 0;       // Nodes with a change that no controller has accepted.
@@ -23,8 +24,8 @@ struct FleetCounters {
 
 class FakeNode {
  public:
-  FakeNode(std::string name, const TlsConfig& tls, std::vector<std::string> controllers,
-           FleetCounters& counters);
+  FakeNode(std::string name, std::string failure_domain, const TlsConfig& tls,
+           std::vector<std::string> controllers, FleetCounters& counters);
   virtual ~FakeNode() = default;
 
   const std::string& name() const { return name_; }
@@ -49,6 +50,8 @@ class FakeNode {
     return reply;
   }
 
+  const std::string failure_domain_;
+  FleetCounters& counters_;
   std::mutex mutex_;  // Guards the state of the subclass.
   std::string control_address_;
   pb::EtcdPosition etcd_position_;
@@ -59,7 +62,6 @@ class FakeNode {
   const std::string name_;
   const TlsConfig tls_;
   const std::vector<std::string> controllers_;
-  FleetCounters& counters_;
   std::atomic<std::shared_ptr<FailoverClient>> client_;
   std::atomic<int> change_count_ = 0;
   std::optional<PeriodicThread> thread_;
@@ -101,6 +103,7 @@ class FakeHost final : public FakeNode, private pb::HostService::Service {
   struct Volume {
     pb::AttachmentStatus status;
     pb::ReportRecordRequest report;
+    uint64_t ejected_replica_id = 0;
   };
 
   grpc::Status ApplyAssignment(grpc::ServerContext*, const pb::ApplyAssignmentRequest* request,
@@ -109,6 +112,7 @@ class FakeHost final : public FakeNode, private pb::HostService::Service {
                              pb::HostStatus* reply) override;
   absl::StatusOr<pb::HeartbeatReply> SendReports() override;
   absl::Status SendPendingReports();
+  // Sets the replicas' states from the layout. A move ends at once, unless a replica is ejected.
   void CommitMembership(Volume& volume);
 
   std::map<uint64_t, Volume> volumes_;

@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   app.add_option("--name-prefix", options.name_prefix);
   app.add_option("--hosts", options.host_count)->check(CLI::PositiveNumber);
   app.add_option("--servers", options.server_count)->check(CLI::PositiveNumber);
+  app.add_option("--racks", options.rack_count)->required()->check(CLI::PositiveNumber);
   app.add_option("--volumes", options.volume_count)->check(CLI::PositiveNumber);
   app.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
