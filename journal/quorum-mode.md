@@ -83,14 +83,17 @@ runs `controller confirm-etcd` once. `trust_etcd_after_restart` saves that comma
 
 ## Finds of an independent model tester
 
-No record showed a wrong read. Two runs showed that an ejection which never takes effect could still bind a volume to the wrong server. The model misses both: it checks that a takeover can skip any one server of etcd's set, not how that set came about.
+No record showed a wrong read. Two runs showed that an ejection which never takes effect could still bind a volume to the wrong server. The model missed both: it checked that a takeover can skip any one server of etcd's set, not how that set came about.
 
 | Find | Cause | Fix |
 | --- | --- | --- |
 | A rack can send but not receive. Each takeover of a written two-replica volume waited for the server in that rack. | The host ejects the outside replica after 1 s, and its connection to the controller still delivers the report. Only the reply is lost. | The host needs an answer from a controller first. It asks when it prepares the ejection, so that the round trip overlaps the wait. |
 | A host is cut off with a server, that server dies, and the host returns. No replica was in sync, although the other one had every acknowledged write. | The host retried its report until it succeeded. | It reports only while the survivor is open, and the controller ignores such a record in a detach. |
 
-Both fixes only delay or drop a report, which the model allows at any time. Not built: letting that host withdraw its ejection, so that it needs no new attach. A report with a lost reply may have reached etcd, so that needs a rule in the model.
+Both fixes only delay or drop a report, so they cannot cause a stale read. Not built: letting that host withdraw its ejection, so that it needs no new attach. A report with a lost reply may have reached etcd, so that needs a rule in the model.
+
+The model now has both outages, and requires that etcd never lists the failed server alone. It excludes what no rule can prevent: a report that is already on its way. **Both fixes were incomplete**, since they applied only to
+a serving owner. A daemon that restarted during the outage reported its attach's record without either condition, which the model finds in 8 and 9 steps, and two unit tests reproduced. Attaches now follow the same rules.
 
 Blocked writes fill the 16 queue slots of an audit client before the successor writes, so a former owner got no reads that could be stale. Quorum volumes now get reads outside that queue. With the planted bug `read_is_not_confirmed`, five passes of `quorum_mass_takeover` then show 547 wrong sectors. Two passes with one-way partitions showed none.
 

@@ -17,6 +17,7 @@ namespace {
 
 using Mask = uint8_t;
 constexpr int kMaxHostCount = 3;
+constexpr std::string_view kFailedServerOnly = "etcd lists only the failed server";
 
 // Limits per execution. Host 0 starts as the serving owner, with generation 1.
 struct Bounds {
@@ -33,6 +34,7 @@ struct Bounds {
   bool has_disk_loss = false;          // One disk returns old or empty, and its write marks show that.
   bool has_declaration = false;        // One declaration of loss, which must lose no write.
   bool has_old_release = false;        // Any grant or report may involve an old host or controller.
+  bool has_outage = false;             // One server stops for good, or its rack receives no more packets.
 };
 
 enum class PlantedBug {
@@ -64,6 +66,11 @@ enum class PlantedBug {
   kRestoreAcceptsEarlierReport,
   kRestoreAcceptsReportWithoutMode,
   kRestoreIsUndetected,
+  kEjectionOmitsControllerProbe,
+  kAttachOmitsControllerProbe,
+  kEjectionReportsStoppedSurvivor,
+  kAttachReportsStoppedSurvivor,
+  kDetachStoresPendingEjection,
 };
 
 enum class Phase : uint8_t { kIdle, kOpening, kAttaching, kAwaitingEtcd, kServing, kReducing, kRejoining };
@@ -86,6 +93,8 @@ struct Host {
   Record file_record, proposal;
   Record report;  // In transit to etcd. It outlives the daemon.
   bool is_proposal_in_etcd;
+  bool needs_controller_reply;  // None has arrived since a record with one member was proposed.
+  bool is_receive_blocked;      // Only the failed server's replies arrive, but reports are still delivered.
   Mask streams, stored, stored_tentatively, lost;
   Mask readable, required;  // The in-sync replicas, and those that writes wait for.
   // The evidence of an attach.
@@ -106,6 +115,7 @@ struct State {
   uint8_t etcd_generation, grant_count, change_count, restart_count, switch_count, restore_count;
   bool is_clean, has_server_restarted, is_unverified;
   Mask layout, lost, old_disks;
+  Mask failed_server;         // Only a host with `is_receive_blocked` reaches it.
   Mask stale;                 // Replicas that lack an acknowledged write, or that a resync is changing.
   Mask listed;                // Replicas that the verification after a restore has listed.
   uint8_t listed_generation;  // The highest fence in those listings.
@@ -230,6 +240,8 @@ class QuorumSearch : public StateSearch<State> {
     if (checks_availability_ && IsQuorumModeInEtcd(state) && CountReplicas(state.etcd_record.in_sync) >= 2 &&
         (state.lost | state.old_disks) == 0 && !CanTakeOverWithoutAnyOneServer(state))
       violated_property_ = "takeover waits";
+    if (state.failed_server != 0 && state.etcd_record.in_sync == state.failed_server)
+      violated_property_ = kFailedServerOnly;
     return !violated_property_.empty();
   }
 
@@ -238,6 +250,7 @@ class QuorumSearch : public StateSearch<State> {
       const Host& host = state.hosts[host_index_];
       ExploreReports(state, host);
       if (host.phase == Phase::kIdle) continue;
+      ExplorePendingReport(host);
       ExploreLifeCycle(state, host);
       ExploreRequests(state, host);
       ExploreAttach(state, host);
@@ -246,7 +259,10 @@ class QuorumSearch : public StateSearch<State> {
     }
     ExploreGrants(state);
     ExploreRestore(state);
-    for (int index = 0; index < slot_count_; ++index) ExploreServer(state, index);
+    for (int index = 0; index < slot_count_; ++index) {
+      ExploreServer(state, index);
+      ExploreOutage(state, index);
+    }
   }
 
   // A counterexample prints the step's argument as 100 * generation + `argument`.
@@ -266,7 +282,10 @@ class QuorumSearch : public StateSearch<State> {
     for (Host& host : state.hosts) host.streams &= ~replica;
   }
 
-  static void ProposeRecord(Host& host, Phase phase, Mask in_sync, Mask suspects = 0) {
+  void ProposeRecord(Host& host, Phase phase, Mask in_sync, Mask suspects = 0) const {
+    const PlantedBug omitted_probe = phase == Phase::kAttaching ? PlantedBug::kAttachOmitsControllerProbe
+                                                                : PlantedBug::kEjectionOmitsControllerProbe;
+    host.needs_controller_reply = bounds_.has_outage && CountReplicas(in_sync) == 1 && bug_ != omitted_probe;
     host.phase = phase;
     host.stored = host.stored_tentatively = 0;
     host.is_proposal_in_etcd = false;
@@ -285,9 +304,12 @@ class QuorumSearch : public StateSearch<State> {
     host.file_record = std::exchange(host.proposal, {});
     host.is_quorum_mode = host.file_record.quorum_generation != 0;
     host.stored = host.stored_tentatively = host.members = 0;
-    if (!is_reported) host.report = host.file_record;
-    if (is_reported || !host.is_quorum_mode || CountReplicas(host.file_record.in_sync) > 1 ||
-        bug_ == PlantedBug::kSingleMemberSkipsEtcd || (is_restart && bug_ == PlantedBug::kRestartSkipsEtcd))
+    const bool needs_etcd =
+        !is_reported && host.is_quorum_mode && CountReplicas(host.file_record.in_sync) == 1;
+    // A search without an outage sends that report at once, which only adds executions.
+    if (!is_reported && !(needs_etcd && bounds_.has_outage)) host.report = host.file_record;
+    if (!needs_etcd || bug_ == PlantedBug::kSingleMemberSkipsEtcd ||
+        (is_restart && bug_ == PlantedBug::kRestartSkipsEtcd))
       return ApplyCommittedRecord(host);
     host.phase = Phase::kAwaitingEtcd;
     host.readable &= host.file_record.in_sync;
@@ -337,6 +359,7 @@ class QuorumSearch : public StateSearch<State> {
                   [&](State& next, Host& host) {
                     next.etcd_record = std::exchange(host.report, {});
                     if (drops_mode) next.etcd_record.quorum_generation = 0;
+                    if (host.is_receive_blocked) return;
                     const auto version = GetVersion(next.etcd_record);
                     if (host.phase == Phase::kRejoining && version == GetVersion(host.proposal))
                       host.is_proposal_in_etcd = true;
@@ -355,6 +378,28 @@ class QuorumSearch : public StateSearch<State> {
                 "repeat report", 0, [](State&, Host& host) { host.report = host.file_record; });
   }
 
+  // The report of a record with one member binds the volume to that member's server.
+  void ExplorePendingReport(const Host& current) {
+    if (!bounds_.has_outage) return;
+    AddHostStep(current.needs_controller_reply && !current.is_receive_blocked, "receive controller reply", 0,
+                [](State&, Host& host) { host.needs_controller_reply = false; });
+    const bool ignores_survivor =
+        bug_ == (current.required == 0 ? PlantedBug::kAttachReportsStoppedSurvivor
+                                       : PlantedBug::kEjectionReportsStoppedSurvivor);
+    AddHostStep(current.phase == Phase::kAwaitingEtcd && !current.needs_controller_reply &&
+                    (ignores_survivor || ContainsAll(current.streams, current.file_record.in_sync)),
+                "send report", current.file_record.in_sync,
+                [](State&, Host& host) { host.report = host.file_record; });
+  }
+
+  // True if the controller neither stores `record` in a detach, nor marks that detach as clean.
+  bool IsPendingEjection(const State& state, const Record& record) const {
+    return IsQuorumModeInEtcd(state) && CountReplicas(record.in_sync) == 1 &&
+           CountReplicas(state.etcd_record.in_sync) > 1 &&
+           GetVersion(record) > GetVersion(state.etcd_record) &&
+           bug_ != PlantedBug::kDetachStoresPendingEjection;
+  }
+
   void ExploreLifeCycle(const State& state, const Host& current) {
     const bool can_restart = current.file_record.in_sync != 0 && state.restart_count < bounds_.restart_count;
     // An old release refuses the state file of a volume in quorum mode.
@@ -371,13 +416,15 @@ class QuorumSearch : public StateSearch<State> {
                             .is_old_release = is_old_release,
                             .file_record = host.file_record,
                             .report = host.report,
+                            .is_receive_blocked = host.is_receive_blocked,
                             .lost = host.lost};
                   });
     }
-    AddHostStep(bounds_.has_detach && current.required != 0 && IsOwner(state, current), "detach", 0,
-                [](State& next, Host& host) {
-                  next.is_clean = true;
-                  if (GetVersion(host.file_record) > GetVersion(next.etcd_record))
+    const bool has_committed = current.phase >= Phase::kAwaitingEtcd;
+    AddHostStep(bounds_.has_detach && has_committed && IsOwner(state, current), "detach", 0,
+                [&](State& next, Host& host) {
+                  next.is_clean = !IsPendingEjection(next, host.file_record);
+                  if (next.is_clean && GetVersion(host.file_record) > GetVersion(next.etcd_record))
                     next.etcd_record = host.file_record;
                   host = {.report = host.report};
                 });
@@ -435,7 +482,7 @@ class QuorumSearch : public StateSearch<State> {
   }
 
   void ExploreChanges(const State& state, const Host& current) {
-    AddHostStep(current.proposal.suspects != 0, "finalize record", 0, [](State&, Host& host) {
+    AddHostStep(current.proposal.suspects != 0, "finalize record", 0, [&](State&, Host& host) {
       const Mask stored = host.stored;
       ProposeRecord(host, Phase::kReducing, host.proposal.in_sync);
       host.stored_tentatively = stored;
@@ -477,6 +524,7 @@ class QuorumSearch : public StateSearch<State> {
     const bool can_open = std::pair(fence.generation, fence.incarnation) <=
                               std::pair(current.generation, current.incarnation) &&
                           !ContainsAll(current.streams | current.lost, replica) &&
+                          current.is_receive_blocked == (replica == state.failed_server) &&
                           (!is_old_disk || bug_ == PlantedBug::kOldDiskCountsAsFenced);
     AddHostStep(can_open, "open replica", index, [&](State& next, Host& host) {
       next.fences[index] = {host.generation, host.incarnation};
@@ -548,6 +596,31 @@ class QuorumSearch : public StateSearch<State> {
               next.listed |= replica;
               next.listed_generation = std::max(next.listed_generation, next.fences[index].generation);
             });
+  }
+
+  // No rule can recall a report that names only the failed server, so an outage starts before it is sent. A
+  // rack that can still send must fail before the controller's reply that permits the report.
+  void ExploreOutage(const State& state, int index) {
+    const Mask replica = 1 << index;
+    if (!bounds_.has_outage || state.failed_server != 0 || state.etcd_record.in_sync == replica ||
+        std::ranges::any_of(state.hosts, [&](const Host& host) { return host.report.in_sync == replica; }))
+      return;
+    AddStep(true, "stop server", index, [&](State& next) {
+      next.failed_server = replica;
+      CloseStreams(next, replica);
+    });
+    for (host_index_ = 0; host_index_ < state.grant_count; ++host_index_) {
+      const Host& current = state.hosts[host_index_];
+      const Record& record = current.phase == Phase::kAwaitingEtcd ? current.file_record : current.proposal;
+      AddHostStep(record.in_sync != replica || current.needs_controller_reply,
+                  "block the rack's inbound traffic", index, [&](State& next, Host& host) {
+                    const Mask streams = host.streams & replica;
+                    next.failed_server = replica;
+                    CloseStreams(next, replica);
+                    host.streams = streams;
+                    host.is_receive_blocked = true;
+                  });
+    }
   }
 
   // The snapshot is the initial state, so the restore also forgets every later grant.
@@ -649,6 +722,7 @@ constexpr Bounds kRestoreWithEnable{.host_count = 3,
 constexpr Bounds kRestoreAfterRejoin{.change_count = 3, .restore_count = 1};
 constexpr Bounds kTwoRestores{.change_count = 1, .restore_count = 2};
 constexpr Bounds kRestoreWithTwoTakeovers{.host_count = 3, .change_count = 1, .restore_count = 1};
+constexpr Bounds kOutage{.restart_count = 1, .has_detach = true, .has_outage = true};
 
 const ModelCase kSafeCases[] = {
     {"TwoReplicas", kTwoReplicas},
@@ -669,6 +743,9 @@ const ModelCase kSafeCases[] = {
     {"RestoreWithEnable", kRestoreWithEnable},
     {"RestoreAfterRejoin", kRestoreAfterRejoin},
     {"TwoRestores", kTwoRestores},
+    {"Outage", kOutage},
+    {"OutageWithThreeReplicas",
+     {.replica_count = 3, .change_count = 1, .has_detach = true, .has_outage = true}},
 };
 INSTANTIATE_TEST_SUITE_P(Safe, QuorumModelTest, testing::ValuesIn(kSafeCases), GetCaseName);
 
@@ -702,6 +779,12 @@ const ModelCase kPlantedBugCases[] = {
      {.change_count = 3, .restore_count = 1, .starts_in_quorum_mode = false},
      PlantedBug::kRestoreAcceptsReportWithoutMode},
     {"RestoreIsUndetected", kRestore, PlantedBug::kRestoreIsUndetected},
+    {"EjectionOmitsControllerProbe", kOutage, PlantedBug::kEjectionOmitsControllerProbe, kFailedServerOnly},
+    {"AttachOmitsControllerProbe", kOutage, PlantedBug::kAttachOmitsControllerProbe, kFailedServerOnly},
+    {"EjectionReportsStoppedSurvivor", kOutage, PlantedBug::kEjectionReportsStoppedSurvivor,
+     kFailedServerOnly},
+    {"AttachReportsStoppedSurvivor", kOutage, PlantedBug::kAttachReportsStoppedSurvivor, kFailedServerOnly},
+    {"DetachStoresPendingEjection", kOutage, PlantedBug::kDetachStoresPendingEjection, kFailedServerOnly},
 };
 INSTANTIATE_TEST_SUITE_P(PlantedBugs, QuorumModelTest, testing::ValuesIn(kPlantedBugCases), GetCaseName);
 
@@ -733,6 +816,11 @@ const ModelCase kLargeCases[] = {
     {"RestoreWithMove", {.restore_count = 1, .has_move = true}},
     {"RestoreWithThreeReplicas", {.replica_count = 3, .restore_count = 1}},
     {"RestoreWithTwoTakeovers", {.host_count = 3, .restore_count = 1}},
+    {"OutageWithTwoTakeovers", {.host_count = 3, .has_detach = true, .has_outage = true}},
+    {"OutageWithThreeReplicas", {.replica_count = 3, .has_detach = true, .has_outage = true}},
+    {"OutageWithMove", {.change_count = 3, .has_move = true, .has_detach = true, .has_outage = true}},
+    {"DetachWithSwitch", {.restart_count = 1, .switch_count = 2, .has_detach = true}},
+    {"DetachWithRestore", {.restart_count = 1, .restore_count = 1, .has_detach = true}},
 };
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, QuorumModelTest, testing::ValuesIn(kLargeCases), GetCaseName);
 

@@ -170,8 +170,7 @@ void Membership::PrepareReduction(ReplicaMask mask, RecordKind record_kind) {
   const MonotonicTime failure_time = continues_failure ? proposal_->first_failure_time : MonotonicTime::max();
   Propose(ProposalKind::kReduction, mask, record_kind);
   proposal_->first_failure_time = failure_time;
-  needs_controller_reply_ =
-      context_.attach.is_serving() && context_.attach.is_quorum_mode() && std::has_single_bit(mask);
+  needs_controller_reply_ = context_.attach.is_quorum_mode() && std::has_single_bit(mask);
 }
 
 void Membership::FinalizeReduction() {
@@ -415,7 +414,7 @@ void Membership::ProbeController() {
 void Membership::ReportToEtcd() {
   // Until etcd stores the record, the ejected replica has every acknowledged write. So the next attach can
   // still use it if the survivor never returns.
-  if (is_awaiting_etcd_ && context_.attach.is_serving() && !HasUsableMember()) return;
+  if (is_awaiting_etcd_ && !HasUsableMember()) return;
   if (!report_call_.IsDue()) return;
   unreported_record_->set_verification_id(context_.layout().verification_id());
   context_.environment.control_plane.ReportRecord(

@@ -282,6 +282,10 @@ std::string Recovery::DescribeWait(const AttachDecision& decision, ReplicaMask a
 
 void Recovery::AddToStatus(MirrorStatus& status) const {
   status.wait_reason = wait_reason_;
+  // The record is reported only while its member is open.
+  for (const Replica* replica : context_.replicas.Select(is_committed_ ? kept_mask_ : 0)) {
+    if (!replica->IsUsable()) status.wait_reason += "; " + replica->DescribeUnavailability();
+  }
   status.has_unreportable_state = IsRestart() && !HasOwnRecord() && !IsCleanGrantUnused();
   const ReplicaMask member_mask =
       HasDecided() ? context_.replicas.GetInSyncMask() : DecideAttach(CollectEvidence()).member_mask;

@@ -36,6 +36,13 @@ class QuorumTest : public Scenario, public testing::WithParamInterface<int> {
     }
   }
 
+  // Requires an isolated owner. Its new attach commits a record with server0 alone, and waits for etcd.
+  void RestartOwnerWithPendingEjection() {
+    EXPECT_TRUE(KeepsWaiting(StartWrite(), 10s));
+    RestartHost();
+    world_.RunFor(10s);
+  }
+
   void SwitchMode(bool is_quorum) {
     world_.admin().SetFencingMode(kVolumeId, is_quorum);
     ASSERT_TRUE(world_.WaitUntil([&] { return IsQuorumEffective(GetVolume()) == is_quorum; }));
@@ -96,6 +103,29 @@ TEST_P(QuorumTest, OwnerDoesNotReportASurvivorThatHasStopped) {
   SetOwnerIsolated(false);
   world_.RunFor(10s);
   ASSERT_EQ(GetVolume().membership().in_sync_replica_ids_size(), GetParam());
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_LT(Read(), 2s);
+}
+
+TEST_P(QuorumTest, RestartedOwnerThatOnlySendsLeavesTheTakeoverItsReplicas) {
+  Write();
+  SetOwnerIsolated(true);
+  world_.SetBlocked(host0_, world_.controller(), false);
+  RestartOwnerWithPendingEjection();
+  ASSERT_EQ(GetVolume().membership().in_sync_replica_ids_size(), GetParam());
+  AttachToHost1(AttachKind::kTakeover);
+  EXPECT_LT(Write(), 2s);
+}
+
+TEST_P(QuorumTest, RestartedOwnerDoesNotReportASurvivorThatHasStopped) {
+  Write();
+  SetOwnerIsolated(true);
+  RestartOwnerWithPendingEjection();
+  server0_.Crash();
+  SetOwnerIsolated(false);
+  world_.RunFor(10s);
+  ASSERT_EQ(GetVolume().membership().in_sync_replica_ids_size(), GetParam());
+  EXPECT_THAT(host0_.FindAttachment(kVolumeId)->product().GetStatus().wait_reason(), HasSubstr("server0"));
   AttachToHost1(AttachKind::kTakeover);
   EXPECT_LT(Read(), 2s);
 }
