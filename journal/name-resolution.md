@@ -27,3 +27,6 @@ Controllers and a migration's other host are not cached across a restart. Guests
 
 An independent model tester used a name server that drops queries, where the tests had a lookup that fails at once. A restarted host served its guests after 0.2 s, but listened for controllers only after 20 s:
 it waited for the lookups of its two listen addresses, although both were cached. It now waits 500 ms for a cached name. After such an outage, a host reached its controller in 4.1 to 5.2 s, which is the resolver's wait for its last lost query.
+
+That missed the 5 s, by as much as the resolver's timeout. Lookups now overlap, at most one per 500 ms, and also run while the first channel is still connecting. The replacement channel gets numeric addresses, so it
+needs no lookup of gRPC's own, which could wait behind the lost one. With a resolver timeout of 30 s, the test's volume did not serve within 5 s before, and does now.

@@ -176,7 +176,7 @@ std::optional<size_t> FailoverClient::FindConnectedServer(const std::vector<size
     for (const size_t index : candidates) {
       const grpc_connectivity_state state = WaitForConnectResult(*channels_[index].GetChannel());
       if (state == GRPC_CHANNEL_READY) return index;
-      channels_[index].RefreshIfFailed();
+      channels_[index].RefreshAddresses();
       connecting |= state != GRPC_CHANNEL_TRANSIENT_FAILURE;
     }
   } while (connecting && !cancelled_ && std::chrono::steady_clock::now() < deadline);

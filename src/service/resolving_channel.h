@@ -1,27 +1,33 @@
 #pragma once
 
 #include <future>
+#include <list>
 #include <mutex>
-#include <set>
+#include <optional>
+#include <vector>
 
 #include "service/rpc.h"
 
 namespace sidewinder {
 
 // A gRPC channel to HOST:PORT that notices when HOST resolves again, or to other addresses. gRPC alone backs
-// off for up to 120 s, and has no setting for that. Thread-safe.
+// off for up to 120 s, waits for each lost query, and has no setting for either. Thread-safe.
 class ResolvingChannel {
  public:
   ResolvingChannel(RpcTransport transport, std::string address, std::string peer_name);
 
   std::shared_ptr<grpc::Channel> GetChannel() const;
 
-  // If the channel has failed, looks up its name in the background, and replaces the channel once the result
-  // has changed. Blocks for at most 20 ms.
-  void RefreshIfFailed();
+  // Call while the channel is not connected. Looks up its name in the background, and replaces the channel
+  // once the result has changed. Blocks for at most 20 ms.
+  void RefreshAddresses();
 
  private:
-  using AddressSet = std::set<std::string>;  // Empty after a failed lookup.
+  using AddressList = std::vector<std::string>;  // Empty after a failed lookup.
+
+  void StartLookup();
+  // Removes the lookups that have ended, and returns the result of the newest successful one.
+  std::optional<AddressList> TakeAddresses();
 
   const RpcTransport transport_;
   const std::string address_;
@@ -31,9 +37,10 @@ class ResolvingChannel {
   std::shared_ptr<grpc::Channel> channel_;
 
   std::mutex lookup_mutex_;
-  std::future<AddressSet> lookup_;
+  std::list<std::future<AddressList>> lookups_;  // Oldest first. They overlap if queries are lost.
   MonotonicTime next_lookup_time_;
-  AddressSet last_addresses_;
+  bool has_failed_lookup_ = false;  // Or one that a later lookup has overtaken.
+  AddressList channel_addresses_;   // Empty for the first channel, which gRPC resolves.
 };
 
 }  // namespace sidewinder

@@ -178,11 +178,11 @@ std::shared_ptr<grpc::Channel> RpcTransport::CreateChannel(const std::string& ad
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  const std::string target = address.starts_with("ipv6:[") ? address : "dns:///" + address;
   // The channel may outlive this object, and reads the snapshot's files.
   const auto owner =
       std::make_shared<std::pair<std::shared_ptr<CredentialSnapshot>, std::shared_ptr<grpc::Channel>>>(
-          credential_snapshot_,
-          grpc::CreateCustomChannel("dns:///" + address, channel_credentials_, arguments));
+          credential_snapshot_, grpc::CreateCustomChannel(target, channel_credentials_, arguments));
   return {owner, owner->second.get()};
 }
 

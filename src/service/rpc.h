@@ -62,7 +62,7 @@ class RpcTransport {
                                                          size_t max_buffer_bytes = 256 * kMiB) const;
 
   // Connects on first use and reconnects within 1 s. The peer's certificate must carry `peer_name`: a node
-  // name, or GetRoleDnsName(role) for any node of a role.
+  // name, or GetRoleDnsName(role) for any node of a role. `address` is HOST:PORT, or gRPC's "ipv6:" list.
   std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address,
                                                const std::string& peer_name) const;
 

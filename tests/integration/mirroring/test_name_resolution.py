@@ -103,12 +103,15 @@ def test_restart_needs_no_name_resolution(named_cluster, exit_stack, drops_queri
     wait_until(lambda: cluster.get_volume("vol0")["refreshed"], "host0 answers a controller", 20)
 
 
-def test_host_recovers_within_5_seconds_after_the_name_resolves(named_cluster):
+@pytest.mark.parametrize("drops_queries", [False, True])
+def test_host_recovers_within_5_seconds_after_the_name_resolves(named_cluster, exit_stack, drops_queries):
     cluster = named_cluster.cluster
     uri = create_written_volume(cluster)
     named_cluster.use_name("host0", "host", "controllers")
     cluster.run("cluster", "power-loss", "host0")
     named_cluster.set_resolvable(False)
+    if drops_queries:
+        named_cluster.drop_queries(exit_stack)
     cluster.run("cluster", "start", "host0")
     time.sleep(18)  # gRPC's own back-off is then about 10 s.
     assert not can_read(uri)
