@@ -78,6 +78,10 @@ With moves alone each volume got about 390 IOPS, the rate of one disk, although 
 outstanding read, if that interval is at least 1 ms. In the simulator, one volume with four reads on two such disks had got 489 IOPS, and now gets over 680. The threshold keeps the path of fast disks as it was.
 The 96 cases of the overload matrix with limited disks and reads meet their targets with and without the change. The grid of bursts was not compared.
 
+A later run of that case got only 1,455 and 1,501 IOPS, below twice the initial 770. After one move each, the two disks were still busy all the time, but at 8 ms and three requests they were just under the thresholds.
+Both thresholds are now halved once a busy replica has left, until the saturation ends. Halving them for every hot disk was rejected on paper: after one burst, ordinary load would keep a
+rotating disk hot, and in time start large copies.
+
 ## Oscillation
 
 Each rule leaves its target clearly better than the source was, and outside the other rules' triggers where it has the choice. `ModeledFleet` runs the shipped meter and planner on rates.

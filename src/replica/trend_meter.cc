@@ -17,6 +17,9 @@ constexpr double kMinDeviceOperationRate = 0.01;  // The probes of an idle disk 
 // A short queue or a fast one leaves little for a move to gain.
 constexpr double kMinSaturatedQueueDepth = 4;
 constexpr Duration kMinSaturatedLatency = 10ms;
+// Scales both once a busy replica has left. Moves would otherwise end just below them, on a disk without idle
+// time.
+constexpr double kReliefThresholdFactor = 0.5;
 // Of the recent samples.
 constexpr double kHotSaturatedFraction = 0.5;
 constexpr double kMinSaturatedFraction = 0.15;
@@ -84,10 +87,13 @@ void TrendMeter::AddSample(const DiskSample& sample, MonotonicTime current_time)
   const double queue_depth = guests.wait_seconds / interval_seconds;
   // A frozen disk completes nothing. One that is no slower than its idle neighbors waits in a queue that they
   // share, or has their constant latency.
-  const bool is_saturated = guests.request_count > 0 && queue_depth >= kMinSaturatedQueueDepth &&
-                            guests.wait_seconds / guests.request_count >= ToSeconds(kMinSaturatedLatency) &&
-                            GetDeviceLatency() >= 2 * sample.neighbor_latency;
+  const double factor = is_being_relieved_ ? kReliefThresholdFactor : 1;
+  const bool is_saturated =
+      guests.request_count > 0 && queue_depth >= factor * kMinSaturatedQueueDepth &&
+      guests.wait_seconds / guests.request_count >= factor * ToSeconds(kMinSaturatedLatency) &&
+      GetDeviceLatency() >= 2 * sample.neighbor_latency;
   UpdateAverage(saturated_fraction_, is_saturated, interval_seconds, kLoadAveragingSeconds);
+  is_being_relieved_ &= saturated_fraction_ >= kHotSaturatedFraction;
   UpdateAverage(queue_depth_, queue_depth, interval_seconds, kLoadAveragingSeconds);
   UpdateAverage(requests_per_second_, guests.request_count / interval_seconds, interval_seconds,
                 kLoadAveragingSeconds);
@@ -150,7 +156,9 @@ TrendMeter::GuestInterval TrendMeter::UpdateReplicas(const DiskSample& sample, d
   }
   // Once a busy replica has left, the disk must show anew that it is overloaded.
   for (const auto& [replica_id, closed] : previous_replicas) {
-    if (closed.load > kMinRelievingLoadFraction * previous_load) hot_start_time_.reset();
+    if (closed.load <= kMinRelievingLoadFraction * previous_load) continue;
+    hot_start_time_.reset();
+    is_being_relieved_ = saturated_fraction_ >= kHotSaturatedFraction;
   }
   return guests;
 }

@@ -86,6 +86,7 @@ class TrendMeter {
   double device_operations_per_second_ = 0;
   double device_queue_depth_ = 0;
   double saturated_fraction_ = 0;
+  bool is_being_relieved_ = false;  // A busy replica has left during the current saturation.
   std::optional<MonotonicTime> hot_start_time_;
   pb::DiskTrend trend_;
 };
