@@ -51,6 +51,7 @@ class Replica {
   bool IsWorking() const { return IsReadable() && !link.IsStalled(); }
   // True if guest requests wait for the server's CPU, scheduler or link, and not merely for its device.
   bool IsBacklogged() const;
+  bool MayLackChecksums() const { return open_state.MayLackChecksums(); }
   // True from a failed write or record on the open stream until its disk works again.
   bool is_failing_writes() const { return is_failing_writes_; }
   uint64_t write_failure_count() const { return write_failure_count_; }

@@ -119,6 +119,42 @@ An independent model tester reproduced each of these on real processes. The firs
 `test_third_replica_that_copied_the_damage_does_not_outvote_the_intact_copy` and `test_concurrent_reads_in_an_inherited_intent_wait_for_the_write_back` failed before the fixes.
 `test_old_copy_of_the_peer_gets_the_writes_that_it_lacks` checks what must still be copied.
 
+## A peer that starts half a second late
+
+**Found by** CI, once in ten runs of `test_scattered_writes_keep_the_intact_copy_beside_a_write`, which starts both servers and the host together. The logs were lost.
+
+**Symptom.** The attach reported `unverified_data_copied`, and a read returned the flipped bit.
+
+**Cause.** These paths can copy an ambiguous sector after a host's crash. Starting the peer 1 s after the host reproduces the symptom through the first, so that is the probable cause, though not a proven one.
+
+| Path | Now |
+| --- | --- |
+| The peer refuses connections for 500 ms, so the attach ejects it. The guest's read then ends the deferral of its sector. | The attach waits longer, and the intent is exact. |
+| The peer is in sync, but does not answer a read in 1 s, so the read is written back. | The intent is exact, so nothing is written back. |
+| The peer was ejected during the writes, so its resync copies the widened intent. | Unchanged; see the second row of the limit below. |
+| One server reports a widened intent as exact, so the reconciliation copies it. | Not found in the code: the bitmap and the checkpoint each record that they have widened it. |
+
+**Fix.** Two rules, both only while a replica lacks checksums:
+
+1. *The host clears the intent before it can widen.* It cleared it every 5 s, and 6,600 scattered writes per second sufficed to widen it. Now it also does so once the writes may have touched 4,096 regions,
+   an eighth of the limit. An exact intent names only written sectors, so nothing is ambiguous, and the peer keeps its version for the scrub to report.
+2. *The attach waits for the peer* for 5 s while no guest waits, and for 1 s from a guest's first request. That peer is the only check of the data.
+
+Each alone fixes its own test. The first keeps the intact copy, but a read without the peer still returns the damage. The second only narrows the window for both.
+
+| Rejected | Why |
+| --- | --- |
+| Keep the list of last writes in checkpoints, and trust it instead of the intent | It is not complete. A write can hang on one replica while 8,192 later ones finish, and an earlier crash may have left differences. |
+| Keep the intent exact only in extents without checksums | It passes the test, whose discards go to holes, but all data of a real volume of format 1 is in such extents. |
+| Compare reads with the target of a resync | The read that matters arrives before that resync starts. |
+
+**Cost.** One metadata write per replica for each 4,096 small writes or 128 MiB, until the first scrub. Its effect on throughput was not measured. With the peer down, an attach takes up to 5 s instead of 0.5 s, and a guest waits 1 s for it.
+
+**What still widens an intent.** No clear is allowed while a replica is stale or unreconciled, and none passes a hung write. A checkpoint of a disk with hundreds of replicas may lack room for 4,096 ranges.
+A server's crash replays every write since its last checkpoint, cleared or not. A host of release 2.0.1 clears only every 5 s, which the tests of widened intents now use.
+
+**Test.** `test_read_without_the_peer_after_scattered_writes_keeps_the_intact_copy` and `test_attach_waits_for_a_late_peer_of_a_replica_without_checksums` returned the flipped bit before the fixes.
+
 ## A single copy (a limit)
 
 Take two histories. In one, the guest wrote X and a bit flipped to give Y. In the other, the guest wrote Y. Format 1 stored nothing that depends on the data once its journal was reused, so the disk holds the same bytes in both,

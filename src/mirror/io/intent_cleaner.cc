@@ -19,6 +19,10 @@ bool IntentCleaner::CanClear() const {
 
 void IntentCleaner::Advance() {
   if (!CanClear()) return;
+  // Without checksums, only an exact intent tells a damaged sector from a write that was in flight.
+  if (context_.writes.has_large_intent() &&
+      (context_.replicas.GetInSyncMask() & context_.replicas.GetMask(&Replica::MayLackChecksums)) != 0)
+    return ClearIntent();
   if (!clear_time_) clear_time_ = context_.clock.GetTime() + context_.AddJitter(kClearInterval);
   if (context_.clock.CheckDeadline(*clear_time_)) ClearIntent();
 }

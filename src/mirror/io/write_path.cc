@@ -17,7 +17,9 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
                        WriteOrigin origin) {
   if (!context_.writes.has_intent())
     context_.clock.WakeAfter(ReplicaLink::kOverdueAge);  // For IntentCleaner.
-  const uint64_t sequence = context_.writes.AllocateSequence();
+  const bool had_large_intent = context_.writes.has_large_intent();
+  const uint64_t sequence = context_.writes.AllocateSequence(range.length);
+  if (context_.writes.has_large_intent() != had_large_intent) context_.clock.WakeNow();
   const bool reconciles_blocks = context_.divergence.unreconciled_blocks().Overlaps(range);
   if (reconciles_blocks) {
     context_.divergence.RecordReconciledRange(range);

@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kSequenceGap = 1 << 24;
 // A restarted host performs the TLS handshakes of all its volumes at once, so early silence is weak evidence.
 constexpr Duration kIdleHandshakeTimeout = 3s;
+// While no guest waits, an attach waits this long for the peer of a replica without checksums.
+constexpr Duration kIdlePeerTimeout = 5s;
 // A delayed request of a crashed daemon can take a later grant without a change of the assignment.
 constexpr Duration kGenerationCheckInterval = 30s;
 // A late report of the previous daemon can remove a replica that a restart awaits from etcd's set.
@@ -162,7 +164,7 @@ void Recovery::CheckGeneration() {
 
 void Recovery::Advance(std::optional<MonotonicTime> arrival_time) {
   if (!HasDecided()) FetchEtcdRecord();
-  if (!HasDecided() && HasFence()) DecideInSyncSet();
+  if (!HasDecided() && HasFence()) DecideInSyncSet(arrival_time);
   if (HasDecided() && !is_committed_ && PrepareInSyncSet(arrival_time)) CommitInSyncSet();
   if (!is_committed_) CheckGeneration();
   if (is_committed_ && !membership_.IsAwaitingEtcd()) context_.attach.StartServing();
@@ -294,7 +296,8 @@ void Recovery::AddToStatus(MirrorStatus& status) const {
         replica.is_connected && (context_.replicas.Find(replica.replica_id)->mask() & member_mask) == 0;
 }
 
-bool Recovery::CanDecide(const AttachDecision& decision, ReplicaMask open_mask) {
+bool Recovery::CanDecide(const AttachDecision& decision, ReplicaMask open_mask,
+                         std::optional<MonotonicTime> arrival_time) {
   if (!first_fence_time_) first_fence_time_ = context_.clock.GetTime();
 
   // Until etcd confirms the state file, any replica may show that the file is an old one. A record that was
@@ -308,8 +311,13 @@ bool Recovery::CanDecide(const AttachDecision& decision, ReplicaMask open_mask) 
   const bool is_etcd_awaited = !etcd_record_ && !control_call_.HasFailed();
   MonotonicTime deadline = is_etcd_awaited ? open_time_ + context_.config.stall_timeout : open_time_;
   const Duration first_open_delay = *first_fence_time_ - open_time_;
+  const bool lacks_checksums = (open_mask & context_.replicas.GetMask(&Replica::MayLackChecksums)) != 0;
   for (const Replica* replica : awaited_replicas) {
     deadline = std::max(deadline, detector_.GetReplyDeadline(*replica, open_time_, open_mask));
+    // Only a peer can verify data without checksums, so it gets all the time that a guest can wait.
+    if (lacks_checksums && (decision.member_mask & replica->mask()) != 0 && !replica->HasLostData())
+      deadline =
+          std::max(deadline, arrival_time ? *arrival_time + kHealthyLatency : open_time_ + kIdlePeerTimeout);
     if (first_open_delay <= kHealthyLatency || !replica->link.IsConnecting()) continue;
     // Even the first replica was late, so this one may wait behind the handshakes of other volumes.
     const Duration timeout = std::min(first_open_delay, kIdleHandshakeTimeout);
@@ -342,7 +350,7 @@ bool Recovery::CheckGrant(ReplicaMask fenced_mask, bool skips_replica) {
   return false;
 }
 
-void Recovery::DecideInSyncSet() {
+void Recovery::DecideInSyncSet(std::optional<MonotonicTime> arrival_time) {
   DetectOutdatedGrant();
   const pb::MembershipRecord highest_record = GetHighestRecord();
   if (std::tuple(highest_record.generation(), highest_record.incarnation()) >=
@@ -366,7 +374,7 @@ void Recovery::DecideInSyncSet() {
     wait_reason_ = DescribeWait(decision, decision.unfenced_mask | (candidate_mask & ~open_mask));
     return;
   }
-  if (!CanDecide(decision, open_mask)) return;
+  if (!CanDecide(decision, open_mask, arrival_time)) return;
   if (decision.skipped_mask != 0) wait_reason_ = DescribeWait(decision, decision.skipped_mask);
   if (!witness_record_ &&
       !CheckGrant(context_.replicas.GetMask(&Replica::IsFenced), decision.skipped_mask != 0))
@@ -468,8 +476,7 @@ void Recovery::InitializeDataPath() {
 }
 
 bool Recovery::HasUnverifiedCopies(const Replica& replica) const {
-  const ReplicaMask unprotected_mask =
-      context_.replicas.GetMask([](const Replica& peer) { return peer.open_state.MayLackChecksums(); });
+  const ReplicaMask unprotected_mask = context_.replicas.GetMask(&Replica::MayLackChecksums);
   return replica.open_state.reply().intent_base_marks().empty() && (unprotected_mask & replica.mask()) == 0 &&
          (unprotected_mask & kept_mask_) != 0 && std::popcount(unprotected_mask) > 1;
 }

@@ -68,11 +68,12 @@ class Recovery {
   AttachEvidence CollectEvidence() const;
   std::string DescribeWait(const AttachDecision& decision, ReplicaMask awaited_mask) const;
   // True if etcd and the replicas outside `open_mask`, which is not 0, have had their time to answer.
-  bool CanDecide(const AttachDecision& decision, ReplicaMask open_mask);
+  bool CanDecide(const AttachDecision& decision, ReplicaMask open_mask,
+                 std::optional<MonotonicTime> arrival_time);
   // Without a witness: returns true once etcd has confirmed the grant after the fences of `fenced_mask`, and
   // also quorum mode if `skips_replica`. A restore of etcd may have lost the grant, or a later one.
   bool CheckGrant(ReplicaMask fenced_mask, bool skips_replica);
-  void DecideInSyncSet();
+  void DecideInSyncSet(std::optional<MonotonicTime> arrival_time);
   // Makes the members of `decision` in sync, once `kept_mask_` is set.
   void AdoptDecision(const AttachDecision& decision, const pb::MembershipRecord& highest_record);
   ReplicaMask FindUnverifiableReplicas(ReplicaMask candidate_mask) const;

@@ -9,7 +9,7 @@ from contextlib import suppress
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, add_run_directory, check_promise, get_released_executable, known_bug,
+from case_helpers import (KIB, MIB, add_run_directory, check_promise, get_released_executable,
                           upgrade_cluster, wait_for_promise, wait_for_request)
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from test_resync_damage import flip_sectors, start_written_volume
@@ -161,6 +161,18 @@ def test_reads_in_an_inherited_intent_agree_beside_a_frozen_replica(volume_with_
         check_promise(read_sector() == DATA[512:1024], "a later read returned the other version")
 
 
+@pytest.fixture
+def volume_on_released_host(volume):
+    """As `volume`, but until its next start the host is release 2.0.1, which lets an intent widen."""
+    cluster, _ = volume
+    cluster.run("cluster", "stop", "host0")
+    cluster.executable = get_released_executable("bb4060c")
+    cluster.run("cluster", "start", "host0")
+    cluster.executable = SIDEWINDER_EXECUTABLE
+    cluster.wait_until_healthy()
+    return volume
+
+
 def widen_intent(client, write_count=SCATTERED_WRITE_COUNT, length=512):
     """Discards a part of more regions than an intent lists exactly."""
     # A checkpoint would merge adjacent discards into one long range, which takes no region.
@@ -173,19 +185,46 @@ def widen_intent(client, write_count=SCATTERED_WRITE_COUNT, length=512):
         client.poll(-1)
 
 
-@pytest.mark.parametrize("server_fault", [
-    pytest.param("stop", marks=known_bug("the attach sometimes copies the damaged sector to its peer")),
-    None])
-def test_scattered_writes_keep_the_intact_copy_beside_a_write(volume, server_fault):
-    cluster, uri = volume
+def kill_host_after_scattered_writes(cluster, uri):
     cluster.run("volume", "resize", "vol0", "--size", "2G")
     with connect_nbd(uri, timeout=30) as client:
         client.pwrite(DATA[:512], 0)
         widen_intent(client)
         cluster.run("cluster", "kill", "host0")
+
+
+@pytest.mark.parametrize("fixture_name", ["volume", "volume_on_released_host"], ids=["exact", "widened"])
+@pytest.mark.parametrize("server_fault", ["stop", None])
+def test_scattered_writes_keep_the_intact_copy_beside_a_write(request, fixture_name, server_fault):
+    cluster, uri = request.getfixturevalue(fixture_name)
+    kill_host_after_scattered_writes(cluster, uri)
     if server_fault:
         cluster.run("cluster", server_fault, "server0", "server1")
     cluster.run("cluster", "start", "server0", "server1", "host0")
+    check_intact_copy_remains(cluster, uri)
+
+
+def test_attach_waits_for_a_late_peer_of_a_replica_without_checksums(volume_on_released_host):
+    cluster, uri = volume_on_released_host
+    kill_host_after_scattered_writes(cluster, uri)
+    cluster.run("cluster", "stop", "server1")
+    cluster.run("cluster", "start", "host0")
+    time.sleep(1)  # Twice the stall timeout.
+    cluster.run("cluster", "start", "server1")
+    check_intact_copy_remains(cluster, uri)
+
+
+@pytest.mark.parametrize("server_fault", ["kill", "stop"])
+def test_read_without_the_peer_after_scattered_writes_keeps_the_intact_copy(volume, server_fault):
+    cluster, uri = volume
+    kill_host_after_scattered_writes(cluster, uri)
+    cluster.run("cluster", server_fault, "server0", "server1")
+    cluster.run("cluster", "start", "server0")
+    cluster.run("cluster", "start", "host0")
+    with connect_nbd(uri, timeout=30) as client:
+        cookie = client.aio_pread(nbd.Buffer(512), 512)  # Nothing can verify it.
+        check_promise(wait_for_request(client, cookie, 2), "the read waited over 2 s for the peer")
+    rejoin_server1(cluster)
     check_intact_copy_remains(cluster, uri)
 
 
@@ -222,8 +261,8 @@ def attach_widened_intent_without_server1(cluster, uri):
     cluster.run("cluster", "start", "server0", "host0")
 
 
-def test_resync_of_a_replica_that_missed_the_attach_keeps_the_intact_copy(volume):
-    cluster, uri = volume
+def test_resync_of_a_replica_that_missed_the_attach_keeps_the_intact_copy(volume_on_released_host):
+    cluster, uri = volume_on_released_host
     attach_widened_intent_without_server1(cluster, uri)
     with connect_nbd(uri, timeout=30) as client:
         client.pwrite(DATA[1024:1536], 1024)
@@ -232,9 +271,9 @@ def test_resync_of_a_replica_that_missed_the_attach_keeps_the_intact_copy(volume
     check_intact_copy_remains(cluster, uri)
 
 
-def test_resync_of_a_replica_that_missed_the_attach_copies_what_the_guest_has_read(volume):
+def test_resync_of_a_replica_that_missed_the_attach_copies_what_the_guest_has_read(volume_on_released_host):
     """The difference may be an unacknowledged write, so no read may undo an earlier one."""
-    cluster, uri = volume
+    cluster, uri = volume_on_released_host
     attach_widened_intent_without_server1(cluster, uri)
     with connect_nbd(uri, timeout=30) as client:
         first_data = client.pread(512, 512)
@@ -246,8 +285,9 @@ def test_resync_of_a_replica_that_missed_the_attach_copies_what_the_guest_has_re
         check_promise(client.pread(512, 0) == b"n" * 512, "the resync skipped a missed write")
 
 
-def test_resync_after_a_second_host_crash_copies_what_the_guest_has_read_and_is_reported(volume):
-    cluster, uri = volume
+def test_resync_after_a_second_host_crash_copies_what_the_guest_has_read_and_is_reported(
+        volume_on_released_host):
+    cluster, uri = volume_on_released_host
     attach_widened_intent_without_server1(cluster, uri)
     with connect_nbd(uri, timeout=30) as client:
         first_data = client.pread(512, 512)
@@ -278,9 +318,9 @@ def lose_marks_of_host_and_server1(cluster):
     shutil.rmtree(cluster.directory / "server1/run")
 
 
-def test_restarted_peer_that_lacks_no_unlisted_write_keeps_the_intact_copy(volume):
+def test_restarted_peer_that_lacks_no_unlisted_write_keeps_the_intact_copy(volume_on_released_host):
     """The marks of the host and of server1 are lost, so only the write sequence vouches for its disk."""
-    cluster, uri = volume
+    cluster, uri = volume_on_released_host
     cluster.run("volume", "resize", "vol0", "--size", "2G")
     with connect_nbd(uri, timeout=30) as client:
         client.pwrite(DATA[:512], 0)
@@ -292,8 +332,8 @@ def test_restarted_peer_that_lacks_no_unlisted_write_keeps_the_intact_copy(volum
 
 
 @pytest.mark.parametrize("later_write_count", [0, 9000], ids=["listed", "unlisted"])
-def test_old_copy_of_the_peer_gets_the_writes_that_it_lacks(volume, later_write_count):
-    cluster, uri = volume
+def test_old_copy_of_the_peer_gets_the_writes_that_it_lacks(volume_on_released_host, later_write_count):
+    cluster, uri = volume_on_released_host
     cluster.run("volume", "resize", "vol0", "--size", "2G")
     disk_path = cluster.directory / "server1/data/disk0.img"
     with connect_nbd(uri, timeout=30) as client:
@@ -327,9 +367,9 @@ def test_peer_that_opens_but_misses_the_attach_record_keeps_the_intact_copy(volu
 
 
 def test_third_replica_that_copied_the_damage_does_not_outvote_the_intact_copy(volume):
+    """The intent of server2 still has its whole first resync, which makes sector 1 ambiguous."""
     cluster, uri = volume
     cluster.run("cluster", "add-node", "server")
-    cluster.run("volume", "resize", "vol0", "--size", "2G")
     cluster.run("cluster", "kill", "server1")
     with connect_nbd(uri, timeout=30) as client:
         client.pwrite(DATA[:512], 0)
@@ -337,7 +377,6 @@ def test_third_replica_that_copied_the_damage_does_not_outvote_the_intact_copy(v
         wait_until(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync", "the copy", 60)
         rejoin_server1(cluster)
         client.pwrite(DATA[:512], 0)
-        widen_intent(client)
         cluster.run("cluster", "kill", "host0")
     cluster.run("fault", "freeze", "server1", "--ops", "reads")  # Prevents the comparison.
     cluster.run("cluster", "start", "host0")
@@ -371,8 +410,8 @@ def test_concurrent_reads_in_an_inherited_intent_wait_for_the_write_back(volume_
                   "a later read returned the other version")
 
 
-def test_unacknowledged_write_in_a_widened_intent_is_reconciled(volume):
-    cluster, uri = volume
+def test_unacknowledged_write_in_a_widened_intent_is_reconciled(volume_on_released_host):
+    cluster, uri = volume_on_released_host
     cluster.run("volume", "resize", "vol0", "--size", "2G")
     with connect_nbd(uri, timeout=30) as client:
         widen_intent(client)
