@@ -1,5 +1,6 @@
 install(DIRECTORY examples prometheus DESTINATION share/sidewinder)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/sidewinder)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/sidewinder)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/sidewinder RENAME copyright)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sidewinder.conf)
 install(FILES apparmor/sidewinder-guest DESTINATION share/sidewinder/apparmor)

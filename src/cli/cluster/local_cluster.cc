@@ -163,8 +163,11 @@ absl::Status LocalCluster::SpawnProcesses(const std::vector<ClusterNode>& nodes)
     std::filesystem::create_directory(paths_.GetRunDirectory(node));
     SW_RETURN_IF_ERROR(UpgradeNodeConfig(paths_, node));
     SW_ASSIGN_OR_RETURN(const std::vector<std::string> arguments, GetNodeCommandLine(paths_, node));
-    SW_RETURN_IF_ERROR(
-        DaemonProcess::Start(arguments, paths_.GetNodeFile(node, ".pid"), paths_.GetNodeFile(node, ".log")));
+    const absl::Status status =
+        DaemonProcess::Start(arguments, paths_.GetNodeFile(node, ".pid"), paths_.GetNodeFile(node, ".log"));
+    if (node.role == Role::kEtcd && absl::IsNotFound(status))
+      return absl::NotFoundError(std::string(status.message()) + "; install the package etcd-server");
+    SW_RETURN_IF_ERROR(status);
   }
   return absl::OkStatus();
 }

@@ -62,6 +62,12 @@ def test_relative_long_directory_with_special_characters(tmp_path, exit_stack):
         assert handle.get_size() == 1 << 30
 
 
+def test_missing_etcd_names_its_package(tmp_path):
+    result = subprocess.run([SIDEWINDER_EXECUTABLE, "cluster", "up", "--cluster", tmp_path],
+                            env={"PATH": tmp_path}, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1 and "install the package etcd-server" in result.stderr
+
+
 def test_concurrent_clusters_share_no_address(start_cluster):
     with ThreadPoolExecutor() as executor:
         clusters = list(executor.map(lambda transport: start_cluster(servers=2, transport=transport),
