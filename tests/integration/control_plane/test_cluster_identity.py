@@ -312,10 +312,12 @@ def test_upgrade_creates_an_id_that_outlasts_an_earlier_snapshot(start_cluster, 
     load = start_load({"vol1": cluster.attach_volume("vol1")}, rate=100)
     save_snapshot(cluster)
     upgrade_cluster(cluster)
-    cluster_id = get_cluster_id(cluster)
-    assert cluster_id and all(has_cluster_id(cluster, server) for server in SERVERS)
+    # One server's heartbeat creates the id, and every other node learns it from its next one.
+    cluster_id = wait_until(lambda: get_cluster_id(cluster), "the cluster has an id")
+    for server in SERVERS:
+        wait_until(lambda: has_cluster_id(cluster, server), f"the disk of {server} has the cluster id")
     for path in (cluster.directory / "host0/run").glob("*.state"):
-        assert bytes.fromhex(cluster_id)[::-1] in path.read_bytes()
+        wait_until(lambda: bytes.fromhex(cluster_id)[::-1] in path.read_bytes(), f"{path.name} has the id")
     write_volume(uri, NEW_DATA)
     restore_etcd(cluster)
     wait_for_recovery(cluster)
