@@ -63,6 +63,9 @@ def measure_case(cluster: Cluster, name: str, case: str, arguments: argparse.Nam
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
     summary = Summary(f"Reads in quorum mode with {arguments.replicas} replicas")
     with start_benchmark_cluster(arguments, servers=arguments.replicas, disks_per_server=1) as cluster:
+        if latency := arguments.device_latency:
+            for server in cluster.get_node_names("server"):
+                cluster.run("fault", "slow", server, "--median", latency, "--p99", latency)
         for index, case in enumerate(CASES):
             log_progress(case)
             measure_case(cluster, f"vol{index}", case, arguments, summary)
@@ -72,6 +75,7 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
 if __name__ == "__main__":
     parser = create_argument_parser("quorum_reads", __doc__)
     parser.add_argument("--replicas", type=int, choices=(2, 3), default=2)
+    parser.add_argument("--device-latency", help="added to each disk operation, such as 0.2ms")
     parser.add_argument("--rounds", type=int, default=15)
     parser.add_argument("--round-seconds", type=float, default=0.5, help="in each mode")
     run_benchmark(parser.parse_args()).print_and_exit()
