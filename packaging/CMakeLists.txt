@@ -4,8 +4,8 @@ install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/sidewinde
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/sidewinder RENAME copyright)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sidewinder.conf)
 install(FILES apparmor/sidewinder-guest DESTINATION share/sidewinder/apparmor)
-install(PROGRAMS libvirt/guest_access.py DESTINATION sbin RENAME sidewinder-guest-access)
-# AppArmor lets libvirtd run the programs of /usr/sbin unconfined.
+# AppArmor lets libvirtd run the programs of /usr/sbin unconfined, so the hook ignores the installation prefix.
+install(PROGRAMS libvirt/guest_access.py DESTINATION /usr/sbin RENAME sidewinder-guest-access)
 file(CREATE_LINK /usr/sbin/sidewinder-guest-access ${CMAKE_CURRENT_BINARY_DIR}/libvirt-hook SYMBOLIC)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/libvirt-hook DESTINATION /etc/libvirt/hooks/qemu.d RENAME sidewinder)
 

@@ -113,6 +113,13 @@ def test_package_has_libvirt_hook(package_root):
     assert "before a hot plug" in subprocess.check_output([f"{package_root}{program}", "--help"], text=True)
 
 
+def test_installation_without_the_package_has_libvirt_hook(tmp_path):
+    subprocess.check_call(["cmake", "--install", BUILD_DIRECTORY, "--strip"],
+                          env={**os.environ, "DESTDIR": tmp_path})
+    program = os.readlink(tmp_path / "etc/libvirt/hooks/qemu.d/sidewinder")
+    assert (tmp_path / program.lstrip("/")).is_file()
+
+
 def test_installation_lets_libvirt_guests_open_sockets(package_root, tmp_path):
     for package in ("apparmor", "libvirt-daemon-system"):
         subprocess.run(["apt-get", "-qq", "download", package], cwd=tmp_path, check=True)
