@@ -4,12 +4,16 @@ namespace sidewinder {
 namespace {
 
 constexpr uint64_t kMaxJoinedBytes = 2 * kOperationCost;
+constexpr uint64_t kMaxClosedWindowBatchSize = 8 * kOperationCost;
+constexpr Duration kMaxLargeBatchLatency = 200ms;
 constexpr Duration kMinLagDelay = 40ms;
 constexpr Duration kMaxLagGap = 500ms;
 constexpr int kMaxLagGrowthFactor = 4;
-constexpr Duration kMinSlowSyncLatency = 25ms;
-constexpr int kMinSyncLatencyFactor = 4;
-constexpr int kAveragedWriteCount = 8;
+
+// A deallocation has no bytes.
+bool IsWriteBack(OperationKind kind, uint64_t byte_count) {
+  return kind == OperationKind::kVolatileWrite && byte_count > 0;
+}
 
 }  // namespace
 
@@ -38,30 +42,15 @@ bool DeviceModel::HasRoom(OperationKind kind) const {
                                                                                              : 0);
 }
 
+// Traffic that no window limits can close this one for good, and leave a busy volume one batch per round
+// trip.
 bool DeviceModel::CanJoinBatch(uint64_t byte_count) const {
-  return reserved_bytes_ > 0 && reserved_bytes_ + byte_count <= kMaxJoinedBytes && !windows_[1].IsDraining();
-}
-
-bool DeviceModel::HasRoomForIdleWrite(uint64_t guest_write_count) const {
-  return volatile_write_count_ <= guest_write_count + windows_[1].GetParallelCost() / kOperationCost;
-}
-
-bool DeviceModel::WouldWriteBackDelaySyncs() const {
-  const Duration latency = std::max(volatile_write_latency_, loop_.GetTime() - volatile_progress_time_);
-  return volatile_write_count_ > 0 &&
-         durable_write_latency_ > std::max(kMinSlowSyncLatency, kMinSyncLatencyFactor * latency);
-}
-
-void DeviceModel::RecordWriteLatency(OperationKind kind, Duration latency) {
-  if (kind == OperationKind::kDurableWrite) {
-    durable_write_latency_ += (latency - durable_write_latency_) / kAveragedWriteCount;
-    return;
-  }
-  volatile_progress_time_ = loop_.GetTime();
-  // The whole device has slowed down. At one write at a time, the average would take seconds to show that.
-  const bool is_as_slow_as_syncs = latency > std::max(durable_write_latency_, kMinSlowSyncLatency);
-  volatile_write_latency_ +=
-      (latency - volatile_write_latency_) / (is_as_slow_as_syncs ? 1 : kAveragedWriteCount);
+  const CongestionWindow& window = windows_[1];
+  if (reserved_bytes_ == 0 || window.IsDraining()) return false;
+  const uint64_t batch_size = reserved_bytes_ + byte_count;
+  return batch_size <= kMaxJoinedBytes ||
+         (batch_size <= kMaxClosedWindowBatchSize && window.latency() < kMaxLargeBatchLatency &&
+          window.IsNearlyClosed());
 }
 
 void DeviceModel::RecordBacklog() {
@@ -74,22 +63,21 @@ DeviceModel::Operation DeviceModel::StartOperation(OperationKind kind, uint64_t 
   clock_.BeginOperation();
   if (kind == OperationKind::kDurableWrite && !is_progress_probe)
     reserved_bytes_ -= std::min(reserved_bytes_, byte_count);
-  if (kind == OperationKind::kVolatileWrite && volatile_write_count_++ == 0)
-    volatile_progress_time_ = loop_.GetTime();
   return {kind, byte_count, loop_.GetTime(),
           windows_[kind != OperationKind::kRead].StartOperation(is_progress_probe ? 0 : GetCost(byte_count),
-                                                                kind == OperationKind::kDurableWrite)};
+                                                                kind == OperationKind::kDurableWrite),
+          IsWriteBack(kind, byte_count) && write_back_window_.StartOperation(loop_.GetTime())};
 }
 
 void DeviceModel::FinishOperation(Operation& operation, bool is_successful) {
   const MonotonicTime current_time = loop_.GetTime();
   clock_.EndOperation();
-  volatile_write_count_ -= operation.kind == OperationKind::kVolatileWrite;
+  if (IsWriteBack(operation.kind, operation.byte_count))
+    write_back_window_.FinishOperation(current_time - operation.start_time,
+                                       operation.measures_write_back_latency);
   CongestionWindow& window = windows_[operation.kind != OperationKind::kRead];
   operation.was_queued = window.FinishOperation(operation.window_state);
   if (!is_successful) return;
-  if (operation.kind != OperationKind::kRead)
-    RecordWriteLatency(operation.kind, current_time - operation.start_time);
   member_.device_operations.AddOperation(operation.byte_count, current_time);
   if (operation.kind == OperationKind::kDurableWrite)
     member_.mean_write_latency.store(window.mean_latency(), std::memory_order_relaxed);

@@ -3,6 +3,7 @@
 #include "replica/congestion_window.h"
 #include "replica/cpu_wait_clock.h"
 #include "replica/disk_group.h"
+#include "replica/write_back_window.h"
 
 namespace sidewinder {
 
@@ -18,6 +19,7 @@ class DeviceModel {
     uint64_t byte_count = 0;
     MonotonicTime start_time;
     CongestionWindow::Operation window_state;
+    bool measures_write_back_latency = false;
     bool was_queued = false;
   };
 
@@ -32,10 +34,7 @@ class DeviceModel {
   // of the load, so a drain excludes them.
   bool CanJoinBatch(uint64_t byte_count) const;
   // True if one more volatile write would hardly delay later requests.
-  bool HasRoomForIdleWrite(uint64_t guest_write_count) const;
-  // True if durable writes are slow and take several times as long as volatile ones. Each then passes the
-  // device's queue many times, as a file system's sync does, so write-back must form no queue at all.
-  bool WouldWriteBackDelaySyncs() const;
+  bool HasRoomForIdleWrite() const { return write_back_window_.HasRoom(loop_.GetTime()); }
   // The bytes of started writes that the store has yet to send in a batch.
   void ReserveBytes(uint64_t byte_count) { reserved_bytes_ += byte_count; }
   void LimitReservation(uint64_t byte_count) { reserved_bytes_ = std::min(reserved_bytes_, byte_count); }
@@ -56,19 +55,14 @@ class DeviceModel {
 
  private:
   void RecordThreadDelay(Duration delay);
-  void RecordWriteLatency(OperationKind kind, Duration latency);
 
   EventLoop& loop_;
   DiskGroup& group_;
   DiskGroup::Member& member_;
   CpuWaitClock clock_;
   std::array<CongestionWindow, 2> windows_;  // Reads, and writes.
+  WriteBackWindow write_back_window_;
   uint64_t reserved_bytes_ = 0;
-  uint64_t volatile_write_count_ = 0;
-  MonotonicTime volatile_progress_time_;  // The last completion of one, or the start after none was running.
-  // Moving averages.
-  Duration volatile_write_latency_{};
-  Duration durable_write_latency_{};
   Duration last_delay_{};
   MonotonicTime last_delay_time_;
 };

@@ -250,10 +250,9 @@ bool FairQueue::StartNextFlow(CreditClass credit_class) {
     best_stream = stream;
     best_time = stream->flows[index].virtual_time;
   }
-  // Write-back may queue at the device only where guests already do, or wait for it.
+  // Write-back takes its turns with waiting guests, unless their syncs would pass its queue many times.
   if (has_write_back && write_back_time_ < best_time && model_.HasRoom(OperationKind::kVolatileWrite) &&
-      (is_store_full || (!(disk_.IsInFileSystem() && model_.WouldWriteBackDelaySyncs()) &&
-                         (HasWaitingGuest() || model_.HasRoomForIdleWrite(started_counts_[index]))))) {
+      (is_store_full || (HasWaitingGuest() && !disk_.IsInFileSystem()) || model_.HasRoomForIdleWrite())) {
     // While writers wait for write-back, it has their shares.
     const uint64_t weight = is_store_full ? direction.waiting_streams.size() : 0;
     ChargeFlow(write_back_time_, GetCost(disk_.StartHeldWrite()), std::max<uint64_t>(weight, 1),

@@ -13,7 +13,7 @@ class JournalPacer {
   JournalPacer() = default;
   // The sizes at the start of a checkpoint, which will free `used_size`.
   JournalPacer(uint64_t free_size, uint64_t used_size) {
-    const uint64_t share = (free_size + used_size) / 4;
+    const uint64_t share = (free_size + used_size) / 3;
     kept_size_ = share - std::min(share, used_size);
     paced_size_ = std::min(share, free_size - kept_size_);
   }

@@ -60,42 +60,6 @@ class FairQueueTest : public testing::Test {
   FairQueue requests_{loop_, monitored_disk_, [] { return false; }, group_, kGiB};
 };
 
-// Returns how many write-backs of 10 ms complete in a second, beside durable writes of `sync_latency`.
-int CountWriteBacksBesideSyncs(Duration sync_latency) {
-  Scheduler scheduler;
-  SimulatedLoop loop(scheduler);
-  SimulatedMedium medium(scheduler);
-  SimulatedDisk disk(loop, medium,
-                     {.get_extra_latency =
-                          [&](const SimulatedDiskOperation& operation) {
-                            return operation.range.offset == 0 ? sync_latency : Duration(10ms);
-                          },
-                      .is_in_file_system = true});
-  DiskGroup group({.server_bandwidth_bytes_per_second = kGiB}, 1);
-  MonitoredDisk monitored_disk(loop, disk, group, group.GetMember(0));
-  const FairQueue queue(
-      loop, monitored_disk, [] { return false; }, group, kGiB);
-  int count = 0;
-  for (Duration time{}; time < 3s; time += 1ms) {
-    if (time == 2s) count = 0;
-    if (time % 20ms == 0s) {
-      monitored_disk.Write(0, {Buffer::AllocateZeroed(kBlockSize)}, Durability::kDurable,
-                           TrafficClass::kGuest, [](const absl::Status&) {});
-    }
-    monitored_disk.Write(kBlockSize, {Buffer::AllocateZeroed(kBlockSize)}, Durability::kVolatile,
-                         TrafficClass::kGuest, [&](const absl::Status&) { ++count; });
-    scheduler.RunFor(1ms);
-  }
-  return count;
-}
-
-TEST(WriteBackQueueTest, WriteBackFormsNoQueueWhileSyncsTakeSeveralTimesAsLong) {
-  EXPECT_GT(CountWriteBacksBesideSyncs(10ms), 900);
-  const int count = CountWriteBacksBesideSyncs(200ms);
-  EXPECT_GT(count, 80);
-  EXPECT_LE(count, 100);
-}
-
 // Until the first completions, such a device cannot be told from one with little capacity.
 TEST_F(FairQueueTest, HighLatencyAloneQueuesARequestOnlyAtTheStartOfABurst) {
   EXPECT_LT(MeasureBurstQueueDelay({20ms, 300ms, 900ms}), 50ms);
