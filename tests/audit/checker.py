@@ -5,14 +5,16 @@ import itertools
 import math
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from .client import DISCONNECTED
 from .history import VolumeHistory, get_in_sync_replicas
 from .linearizability import check_linearizability
 from .record import read_entries
-from .snapshot_checker import check_snapshots
+from .snapshot_checker import check_snapshots, get_group_starts
 
 WAIT_LIMIT = 2.0
+QUORUM_TAKEOVER_LIMIT = 10.0
 BACKGROUND_FRACTION = 0.2
 # An ejection may follow the end of its cause by one request's wait.
 EJECTION_DELAY = WAIT_LIMIT
@@ -46,6 +48,17 @@ def check_wait_limit(history):
             yield (f"a {wait.operation} on {wait.host} waited from {wait.start:.3f} to {wait.end:.3f}, "
                    f"{wait.healthy_seconds:.2f} s of that with a healthy in-sync replica; "
                    f"the client was not scheduled for {stall_seconds:.2f} s")
+
+
+def check_quorum_takeovers(history):
+    """The command's exit status does not prove that the successor serves, so a write must succeed there."""
+    for fault in history.faults:
+        successor = getattr(fault, "successor", None)
+        if successor and history.name in fault.targets and not any(
+                request.host == successor and request.operation != "read" and request.error == 0
+                and fault.start < request.end <= fault.start + QUORUM_TAKEOVER_LIMIT
+                for request in history.requests):
+            yield f"{successor} acknowledged no write within {QUORUM_TAKEOVER_LIMIT} s of {fault.start:.3f}"
 
 
 def list_superseded_periods(history):
@@ -179,6 +192,7 @@ VOLUME_CHECKS = {
     "linearizability": lambda history: check_linearizability(history.requests),
     "saved_writes": check_saved_writes,
     "wait_limit": check_wait_limit,
+    "takeover_limit": check_quorum_takeovers,
     "errors": check_errors,
     "false_refusal": check_refusals,
     "last_copy": check_last_copy,
@@ -201,8 +215,13 @@ def list_background_shares(record_directory):
         recent_samples[last.name] = recent_samples[last.name][-20:] + [last]
 
 
-def audit_volume(record_directory, name):
-    history = VolumeHistory(record_directory, name)
+def read_group_starts(record_directory, name):
+    has_snapshots = any(record_directory.rglob(f"snapshots.{name}.jsonl"))
+    return get_group_starts(VolumeHistory(record_directory, name)) if has_snapshots else {}
+
+
+def audit_volume(record_directory, group_starts, name):
+    history = VolumeHistory(record_directory, name, group_starts)
     for wait in history.waits:
         wait.healthy_seconds = measure_healthy_wait(history, wait)
     violations = [(promise, f"{name}: {message}")
@@ -222,7 +241,11 @@ def audit_record(record_directory):
     if not names:
         raise ValueError(f"record_directory {record_directory} holds no requests")
     with ProcessPoolExecutor(min(len(names), 8)) as executor:
-        messages, counts, waits = zip(*executor.map(audit_volume, itertools.repeat(record_directory), names))
+        group_starts = {}
+        for starts in executor.map(partial(read_group_starts, record_directory), names):
+            group_starts |= {group: max(start, group_starts.get(group, 0)) for group, start in starts.items()}
+        results = executor.map(partial(audit_volume, record_directory, group_starts), names)
+        messages, counts, waits = zip(*results)
     violations = defaultdict(list)
     for promise, message in itertools.chain(*messages):
         violations[promise].append(message)

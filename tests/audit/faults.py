@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .checker import QUORUM_TAKEOVER_LIMIT
 from .command_line import CommandError
 from .nbd_connection import NbdConnection
 from .observer import record_reopen, record_scrubs
@@ -137,6 +138,11 @@ class FaultDriver:
 
         with ThreadPoolExecutor() as executor:
             list(executor.map(take_over_volume, self._volumes[::2]))
+
+    def _require_quorum_takeover(self, name, host):
+        with self._record_fault("attach", name, successor=host):
+            self._cli.run_command("volume", "attach", name, "--host", host, "--takeover",
+                                  timeout=QUORUM_TAKEOVER_LIMIT)
 
     def run_freeze_scenario(self):
         with self._inject_disk_fault("freeze", self._servers[0]):

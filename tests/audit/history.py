@@ -26,8 +26,10 @@ def get_in_sync_replicas(sample):
 
 
 class VolumeHistory:
-    def __init__(self, record_directory, name):
-        self.name = name
+    """`group_starts` has the start of the last write that any snapshot of a group holds, by group name."""
+
+    def __init__(self, record_directory, name, group_starts=None):
+        self.name, self.group_starts = name, group_starts or {}
         self.faults = read_entries(record_directory, "faults*.jsonl")
         self.samples, self.scrubs, self.reopens = (
             [entry for entry in read_entries(record_directory, pattern) if entry.name == name]
@@ -80,7 +82,8 @@ class VolumeHistory:
         """Returns the servers with a healthy in-sync replica from which `host` has to serve at `time`.
 
         An attach without a clean detach or a state file needs the control plane and every in-sync replica.
-        In quorum mode, a single replica needs the control plane too, and after a restore of etcd its peers.
+        So does an ejection or a restart that leaves a quorum volume one replica, and after a restore of etcd
+        it needs that replica's peers too.
         """
         samples = self.list_enclosing_samples(time, time)
         impaired = self.list_impaired_nodes(host, time, time)
@@ -99,7 +102,10 @@ class VolumeHistory:
         may_be_quorum = any("quorum" in (sample.fencing, sample.effective_fencing) for sample in samples)
         is_unverified = any(fault.kind == "unverified"
                             for fault in self.list_faults(time - CONTROL_STARTUP_SECONDS, time))
-        needs_peer = may_be_quorum and (lacks_control_plane or is_unverified)
+        # The owner relied on one replica before the outage, so etcd has stored that.
+        is_survivor_stored = (len(servers) == 1 and samples[0].state != "stalled" and host
+                              not in self.list_impaired_nodes(host, samples[0].start, time))
+        needs_peer = may_be_quorum and (lacks_control_plane or is_unverified) and not is_survivor_stored
         return set() if needs_peer and len(healthy) < 2 else healthy
 
     def get_stall_seconds(self, host, start, end):

@@ -4,9 +4,8 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from .checker import QUORUM_TAKEOVER_LIMIT
 from .recovery_faults import RecoveryFaultDriver
-
-MAX_TAKEOVER_SECONDS = 10
 
 
 class QuorumFaultDriver(RecoveryFaultDriver):
@@ -25,15 +24,15 @@ class QuorumFaultDriver(RecoveryFaultDriver):
         return [volume["name"] for volume in self._cli.list_volumes()
                 if volume["host"] in hosts and volume["effective_fencing"] == "quorum"]
 
-    def _take_over_concurrently(self, names, host, run_command):
-        def take_over_volume(name):
-            with self._record_fault("attach", name):
-                run_command("volume", "attach", name, "--host", host, "--takeover",
-                            timeout=MAX_TAKEOVER_SECONDS)
+    def _try_takeover(self, name, host):
+        with self._record_fault("attach", name):
+            self._try_command("volume", "attach", name, "--host", host, "--takeover",
+                              timeout=QUORUM_TAKEOVER_LIMIT)
 
+    def _take_over_concurrently(self, names, host, take_over_volume):
         start = time.time()
         with ThreadPoolExecutor(len(self._volumes)) as executor:
-            list(executor.map(take_over_volume, names))
+            list(executor.map(take_over_volume, names, [host] * len(names)))
         print(f"  {len(names)} takeovers in {time.time() - start:.1f} s", flush=True)
 
     def run_quorum_mass_takeover_scenario(self):
@@ -44,7 +43,7 @@ class QuorumFaultDriver(RecoveryFaultDriver):
             if self._random.random() < 0.5:
                 pause.enter_context(self._interrupt_nodes(owner, kinds=["pause"]))
             self._sleep_randomly(0, 2)
-            self._take_over_concurrently(names, successor, self._cli.run_command)
+            self._take_over_concurrently(names, successor, self._require_quorum_takeover)
             self._sleep_randomly(1, 2)
             pause.close()
             self._sleep_randomly(2, 3)
@@ -65,7 +64,7 @@ class QuorumFaultDriver(RecoveryFaultDriver):
                                     self._random.choice(["all", "quorum"]))
                 self._sleep_randomly(0, 1)
             with self._isolate_nodes(owner, server):
-                self._take_over_concurrently(names, successor, self._try_command)
+                self._take_over_concurrently(names, successor, self._try_takeover)
                 self._sleep_randomly()
         for volume in volumes:
             self._cli.retry_command("volume", "fencing", volume["name"], volume["fencing"])
@@ -77,8 +76,18 @@ class QuorumFaultDriver(RecoveryFaultDriver):
         with self._isolate_nodes(owner, server):
             with self._interrupt_nodes(self._random.choice(self._control_nodes), kinds=["kill", "pause"]):
                 self._sleep_randomly(0, 3)
-            self._take_over_concurrently(names, successor, self._try_command)
+            self._take_over_concurrently(names, successor, self._try_takeover)
             self._sleep_randomly()
+
+    def run_degraded_control_outage_scenario(self):
+        """A volume that already relies on one replica needs no control plane, in either mode."""
+        self._cli.wait_until_healthy()
+        _, *peers = (replica["server"] for replica in self._get_volume(self._volumes[0])["replicas"])
+        with self._interrupt_nodes(*peers):
+            self._sleep_randomly(3, 4)
+            with self._interrupt_nodes(*self._control_nodes):
+                self._sleep_randomly()
+            self._sleep_randomly(1, 2)
 
     def run_site_power_loss_scenario(self):
         """One server returns only after every quorum volume serves, which may take one command."""
@@ -92,5 +101,5 @@ class QuorumFaultDriver(RecoveryFaultDriver):
                 self._sleep_randomly(8, 10)
                 self._try_command("controller", "confirm-etcd")
             for name in names:
-                self._cli.wait_until_serving(name, timeout=MAX_TAKEOVER_SECONDS)
+                self._cli.wait_until_serving(name, timeout=QUORUM_TAKEOVER_LIMIT)
             self._sleep_randomly()

@@ -70,9 +70,7 @@ class RedundancyFaultDriver(RecoveryFaultDriver):
         self._cli.retry_command("volume", "fencing", volume["name"], "quorum")
         with self._partition_nodes(isolated, others):
             self._sleep_randomly(0, 2)
-            with self._record_fault("attach", volume["name"]):
-                self._cli.run_command("volume", "attach", volume["name"], "--host", successor, "--takeover",
-                                      timeout=10)
+            self._require_quorum_takeover(volume["name"], successor)
             self._sleep_randomly()
         self._cli.retry_command("volume", "fencing", volume["name"], volume["fencing"])
 

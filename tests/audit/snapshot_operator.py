@@ -1,4 +1,4 @@
-"""Creates, clones, reverts and deletes snapshots during the faults, and records each step and content."""
+"""Creates, clones, exports, reverts and deletes snapshots during the faults. Records steps and contents."""
 
 import asyncio
 import contextlib
@@ -6,9 +6,11 @@ import errno
 import itertools
 import json
 import random
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import parse_qs, unquote, urlparse
 
 from .client import HOT_SECTOR_COUNT, SCAN_SECTOR_COUNT, SECTOR_SIZE, decode_runs, encode_sectors
 from .command_line import CLONE_SEPARATOR, CommandError
@@ -19,6 +21,8 @@ MAX_SNAPSHOT_COUNT = 8  # Per operator, like the next one.
 MAX_CLONE_COUNT = 3
 RETRY_TIMEOUT = 150
 NBD_TIMEOUT = 30
+GROUP_INTERVAL = 3
+GROUP_CLEANUP_TIMEOUT = 60
 
 
 async def send_requests(socket_path, volume, make_requests):
@@ -42,6 +46,17 @@ def list_scan_requests(size_bytes):
     return [("read", offset, length) for offset in range(0, size_bytes, length)]
 
 
+def list_equal_ranges(uri, base):
+    """Returns (first sector, count) of each range that the export `uri` reports as equal to `base`."""
+    try:
+        output = subprocess.run(["nbdinfo", f"--map=qemu:dirty-bitmap:{base}", "--json", uri], check=True,
+                                capture_output=True, timeout=NBD_TIMEOUT).stdout
+    except subprocess.SubprocessError as error:
+        raise CommandError(f"{error} {error.stderr}") from None
+    return [(extent["offset"] // SECTOR_SIZE, extent["length"] // SECTOR_SIZE)
+            for extent in json.loads(output) if extent["type"] == 0]
+
+
 class SnapshotOperator:
     """Owns the snapshots and the clones that descend from the volume `root`, which the clients write.
 
@@ -56,15 +71,37 @@ class SnapshotOperator:
         self._hosts = [host["name"] for host in command_line.query_json("host", "list")]
         self._numbers = itertools.count(1)
         self._snapshots, self._clones = [], []  # A snapshot's name is VOLUME@NAME.
+        self._exports = []  # Snapshot and host of each export that may exist.
+        # By snapshot name: None while its group's command runs, and then the record entry to adopt.
+        self._group_entries = {}
+
+    def reserve_group(self, group):
+        self._group_entries[f"{self._root}@{group}"] = None
+
+    def finish_group(self, group, **entry):
+        """Thread-safe, like reserve_group. An `entry` of another type than "copy" abandons the snapshot."""
+        self._group_entries[f"{self._root}@{group}"] = dict(entry, source=self._root)
+
+    def _adopt_group_snapshots(self):
+        for name, entry in list(self._group_entries.items()):
+            if entry:
+                self._record.append(name=name, **entry)
+                if entry["type"] == "copy":
+                    self._snapshots.append(name)
+                del self._group_entries[name]
+        while len(self._snapshots) > MAX_SNAPSHOT_COUNT:
+            self._delete_snapshot()
 
     def run_steps(self, stopped):
         steps = {self._create_snapshot: 8, self._create_clone: 3, self._write_clone: 5, self._revert_clone: 1,
                  self._read_snapshot: 2, self._read_clone: 1, self._delete_snapshot: 3, self._delete_clone: 1,
                  self._reconfigure_clone: 2, self._delete_abandoned: 1}
         while not stopped.wait(self._random.uniform(0, 0.5)):
+            self._adopt_group_snapshots()
             self._random.choices(list(steps), steps.values())[0]()
 
     def read_and_delete_all(self):
+        self._adopt_group_snapshots()
         while self._snapshots or self._clones:
             self._random.choice([self._delete_snapshot, self._delete_clone])()
         self._retry(self._delete_abandoned_once)
@@ -93,6 +130,7 @@ class SnapshotOperator:
 
     def _run_deletion(self, noun, name, *options):
         try:
+            self._end_exports()
             if noun == "volume":
                 self._cli.run_command("volume", "detach", name, "--force")
             self._cli.run_command(noun, "delete", name, "--yes", *options)
@@ -187,10 +225,37 @@ class SnapshotOperator:
             mismatch_bytes = result["mismatch_bytes"] + (result["snapshots"] or {}).get("mismatch_bytes", 0)
             self._record.append(type="scrub", name=name, end=time.time(), mismatch_bytes=mismatch_bytes)
 
+    def _end_exports(self):
+        while self._exports:
+            self._cli.run_command("snapshot", "unexport", self._exports[-1][0], "--host", self._exports[-1][1])
+            self._exports.pop()
+
+    def _record_export(self, snapshot):
+        """Records the contents, and the changes since another snapshot of the volume, if it has one."""
+        self._end_exports()
+        volume, host = snapshot.partition("@")[0], self._random.choice(self._hosts)
+        bases = [name.partition("@")[2] for name in self._snapshots
+                 if name.startswith(f"{volume}@") and name != snapshot]
+        base = self._random.choice(bases) if bases else None
+        self._exports.append((snapshot, host))
+        export = self._cli.query_json("snapshot", "export", snapshot, "--host", host,
+                                      *(["--since", base] if base else []))
+        uri = urlparse(export["nbd_uri"])
+        data = asyncio.run(asyncio.wait_for(send_requests(
+            parse_qs(uri.query)["socket"][0], unquote(uri.path[1:]), list_scan_requests), 4 * NBD_TIMEOUT))
+        self._record.append(type="image", name=snapshot, end=time.time(),
+                            runs=decode_runs(self._root, 0, data))
+        if base:
+            self._record.append(type="changes", name=snapshot, base=f"{volume}@{base}",
+                                equal_ranges=list_equal_ranges(export["nbd_uri"], base))
+        self._end_exports()
+
     def _record_snapshot_image(self, snapshot):
-        """Reads it through a clone. Has no effect if a full disk refuses that clone."""
+        """Reads it through an export or a clone. Has no effect if a full disk refuses that."""
         name = self._make_clone_name()
         try:
+            if self._random.random() < 0.5:
+                return self._record_export(snapshot)
             self._cli.run_command("volume", "create", name, "--from-snapshot", snapshot)
         except CommandError as error:
             if "% full" not in str(error):
@@ -234,12 +299,50 @@ class SnapshotOperator:
                 self._run_deletion("volume", volume["name"], "--delete-snapshots")
         for snapshot in self._cli.query_json("snapshot", "list"):
             name = f"{snapshot['volume']}@{snapshot['name']}"
-            if snapshot["volume"] in (self._root, *self._clones) and name not in self._snapshots:
+            if (snapshot["volume"] in (self._root, *self._clones) and name not in self._snapshots
+                    and name not in self._group_entries):
                 self._run_deletion("snapshot", name)
 
     def _delete_abandoned(self):
         with contextlib.suppress(CommandError):
             self._delete_abandoned_once()
+
+
+def list_partial_group(command_line, group, volumes):
+    """Returns the volumes with a snapshot of the failed `group`, if some but not all keep one."""
+    deadline = time.monotonic() + GROUP_CLEANUP_TIMEOUT
+    while True:
+        holders = [snapshot["volume"] for snapshot in json.loads(
+            command_line.retry_command("snapshot", "list", "--json")) if snapshot["name"] == group]
+        if len(holders) in (0, len(volumes)):
+            return []
+        if time.monotonic() > deadline:
+            return holders
+        time.sleep(0.3)
+
+
+def create_groups(command_line, operators, stopped):
+    """Takes snapshots of each host's volumes in turn, and passes them to `operators`, by volume name."""
+    hosts = itertools.cycle(host["name"] for host in command_line.query_json("host", "list"))
+    for group in (f"g{number}" for number in itertools.count()):
+        if stopped.wait(GROUP_INTERVAL):
+            return
+        host = next(hosts)
+        volumes = [volume["name"] for volume in command_line.list_volumes()
+                   if volume["host"] == host and volume["name"] in operators]
+        if len(volumes) < 2:
+            continue
+        for name in volumes:
+            operators[name].reserve_group(group)
+        start = time.time()
+        try:
+            command_line.run_command("snapshot", "create", group, *volumes)
+            entry = dict(type="copy", group=group, start=start, end=time.time())
+        except CommandError as error:
+            holders = list_partial_group(command_line, group, volumes)
+            entry = dict(type="partial_group" if holders else "refusal", volumes=holders, error=str(error))
+        for name in volumes:
+            operators[name].finish_group(group, **entry)
 
 
 def list_disks_with_layers(command_line, servers):
@@ -267,6 +370,8 @@ def operate_snapshots(command_line, record_directory, roots, seed):
     operators = [SnapshotOperator(command_line, record_directory, root, seed) for root in roots]
     with ThreadPoolExecutor(len(operators) + 1) as executor:
         futures = [executor.submit(operator.run_steps, stopped) for operator in operators]
+        if operators:
+            futures.append(executor.submit(create_groups, command_line, dict(zip(roots, operators)), stopped))
         try:
             yield
         finally:

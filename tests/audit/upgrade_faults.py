@@ -19,6 +19,8 @@ class UpgradeFaultDriver(LocalFaultDriver):
                 self._configure_run_directory(node)
                 self._cli.retry_command("server", "ok-to-stop", node, "--wait")
             self._restart_nodes(node, kinds=["stop"])
+            if node in self._servers:  # Its disks are converting to the new format.
+                self._restart_nodes(node)
             self._cli.wait_until_healthy()
             with self._inject_disk_fault("freeze", self._random.choice(self._servers)):
                 self._sleep_randomly(2, 3)

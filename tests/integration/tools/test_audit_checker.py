@@ -75,6 +75,8 @@ PLANTED_VIOLATIONS = {
     "saved_writes/early_acknowledgement": lambda record: record.add_fault("not_running", "server0", 0.5, 1.5),
     "wait_limit/degraded": lambda record: record.add_request("read", 12, 2, duration=2.01),
     "wait_limit/after_the_survivor_returns": lambda record: record.add_request("read", 24, 2, duration=3.2),
+    "takeover_limit/no_write": lambda record: record.faults.append(
+        dict(kind="attach", targets=["vol0"], successor="host0", start=21, end=21.1)),
     "errors/all_copies_stalled": lambda record: record.add_request("read", 19.5, 2, error=5),
     "errors/one_copy_works": lambda record: record.add_request("read", 5.5, 1, error=5),
     "errors/disk_not_full": lambda record: record.add_request("write", 3, 3, error=28),
@@ -146,6 +148,21 @@ def test_only_a_superseded_writer_gets_errors(tmp_path, wait, resume_time, error
     record.requests[-3].update(host="host1")
     record.add_request("zero", error_time, ZERO_VALUE, error=5)
     assert record.list_violated_promises(tmp_path) == ([] if is_allowed else ["errors"])
+
+
+@pytest.mark.parametrize("fencing, outage_start, wait_start, restarts_host, is_allowed", [
+    ("quorum", 10.2, 10.3, False, True), ("all", 10.2, 10.3, False, False),
+    ("quorum", 12.2, 12.5, False, False), ("quorum", 12.2, 12.5, True, True)])
+def test_quorum_volume_needs_the_control_plane_only_to_start_relying_on_one_replica(
+        tmp_path, fencing, outage_start, wait_start, restarts_host, is_allowed):
+    record = ExampleRecord()
+    record.add_fault("not_running", "controller0", outage_start, 15.5)
+    if restarts_host:
+        record.add_fault("kill", "host0", 12.3, 12.4)
+    record.add_request("read", wait_start, 2, duration=3)
+    record.volumes = [dict(sample, fencing=fencing, effective_fencing=fencing) for sample in record.volumes
+                      if not outage_start < sample["start"] < 15.5]
+    assert record.list_violated_promises(tmp_path) == ([] if is_allowed else ["wait_limit"])
 
 
 def test_overload_excuses_no_wait_or_ejection(tmp_path):
