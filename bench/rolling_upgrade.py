@@ -3,10 +3,13 @@
 
 import argparse
 import os
+from contextlib import ExitStack
 from pathlib import Path
 
-from harness import MAX_GUEST_WAIT_MS, SIDEWINDER_EXECUTABLE, Cluster, Load, connect_nbd
+from harness import (MAX_GUEST_WAIT_MS, SIDEWINDER_EXECUTABLE, Cluster, Guest, Load, build_nbd_arguments,
+                     build_vhost_user_arguments, connect_nbd)
 from harness.benchmark import Summary, create_argument_parser, log_progress, start_benchmark_cluster
+from harness.guest_writer import GuestWriter
 
 UPGRADE_ORDER = ("controller", "host", "server")
 
@@ -16,6 +19,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("old_binary_directory", type=Path, help="holds the older release's `sidewinder`")
     parser.add_argument("--volumes", type=int, default=12, help="number of volumes")
     parser.add_argument("--rate", type=int, default=600, help="requests per second")
+    parser.add_argument("--guests", action="store_true", help="also run a Linux guest on NBD and vhost-user")
     return parser.parse_args()
 
 
@@ -40,10 +44,22 @@ def check_volume_life_cycle(cluster: Cluster, name: str) -> None:
         cluster.run("volume", "detach", name)
 
 
+def start_guest_writer(stack: ExitStack, cluster: Cluster, interface: str) -> GuestWriter:
+    name = f"guest-{interface}"
+    cluster.create_volume(name, "1G")
+    uri = cluster.attach_volume(name)
+    socket_path = cluster.get_volume(name)["attachment"]["vhost_user_socket_path"]
+    qemu_arguments = build_nbd_arguments(uri) if interface == "nbd" else build_vhost_user_arguments(socket_path)
+    return GuestWriter(stack.enter_context(Guest(qemu_arguments)))
+
+
 def run_benchmark(arguments: argparse.Namespace) -> Summary:
     old_executable = arguments.old_binary_directory / "sidewinder"
-    with start_benchmark_cluster(arguments, old_executable, controllers=2, hosts=3, servers=3) as cluster:
+    with (start_benchmark_cluster(arguments, old_executable, controllers=2, hosts=3, servers=3) as cluster,
+          ExitStack() as stack):
         volumes = cluster.create_attached_volumes(arguments.volumes)
+        writers = {interface: start_guest_writer(stack, cluster, interface)
+                   for interface in ("nbd", "vhost-user") if arguments.guests}
         with Load(volumes, rate=arguments.rate, seed=arguments.seed) as load:
             load.wait_for_writes(arguments.rate)
             cluster.executable = SIDEWINDER_EXECUTABLE
@@ -58,12 +74,16 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
                     cluster.run("cluster", "up")
                     check_executable(cluster, node, SIDEWINDER_EXECUTABLE)
                     load.wait_for_writes(arguments.rate)
+                    for writer in writers.values():
+                        writer.wait_for_writes(5)
                     cluster.wait_until_healthy()
                     check_volume_life_cycle(cluster, f"after-{node}")
             load.drain_requests()
             load.read_back()
             report = load.stop()
-        mismatch_bytes = sum(cluster.run_json("volume", "scrub", name)["mismatch_bytes"] for name in volumes)
+        guest_waits_ms = {interface: writer.stop_and_verify() for interface, writer in writers.items()}
+        mismatch_bytes = sum(cluster.run_json("volume", "scrub", name)["mismatch_bytes"]
+                             for name in cluster.list_volumes())
         final_volumes = cluster.list_volumes().values()
         refusals = cluster.run_json("events", "--kind", "access_refused")
 
@@ -76,6 +96,8 @@ def run_benchmark(arguments: argparse.Namespace) -> Summary:
     for role in UPGRADE_ORDER:
         summary.add_target(f"{role}s: longest wait, ms", report.get_latency("all", role)["max_ms"],
                            MAX_GUEST_WAIT_MS)
+    for interface, wait_ms in guest_waits_ms.items():
+        summary.add_target(f"{interface} guest: longest wait, ms", wait_ms, MAX_GUEST_WAIT_MS)
     summary.add_figure("ejections", sum(volume["ejection_count"] for volume in final_volumes))
     return summary
 

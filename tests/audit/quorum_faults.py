@@ -10,9 +10,9 @@ from .recovery_faults import RecoveryFaultDriver
 
 class QuorumFaultDriver(RecoveryFaultDriver):
     def _choose_isolated_nodes(self):
-        """Returns the first volume's owner, the other host and one of its servers, once it is healthy."""
+        """Returns a healthy volume's owner, the other host and one of its servers. Prefers quorum volumes."""
         self._cli.wait_until_healthy()
-        volume = self._get_volume(self._volumes[0])
+        volume = self._get_volume(self._random.choice(self._list_quorum_volumes(*self._hosts) or self._volumes))
         return (volume["host"], next(host for host in self._hosts if host != volume["host"]),
                 self._random.choice(volume["replicas"])["server"])
 

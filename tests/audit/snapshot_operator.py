@@ -78,7 +78,7 @@ class SnapshotOperator:
     def reserve_group(self, group):
         self._group_entries[f"{self._root}@{group}"] = None
 
-    def finish_group(self, group, **entry):
+    def finish_group(self, group, entry):
         """Thread-safe, like reserve_group. An `entry` of another type than "copy" abandons the snapshot."""
         self._group_entries[f"{self._root}@{group}"] = dict(entry, source=self._root)
 
@@ -342,7 +342,7 @@ def create_groups(command_line, operators, stopped):
             holders = list_partial_group(command_line, group, volumes)
             entry = dict(type="partial_group" if holders else "refusal", volumes=holders, error=str(error))
         for name in volumes:
-            operators[name].finish_group(group, **entry)
+            operators[name].finish_group(group, entry)
 
 
 def list_disks_with_layers(command_line, servers):
