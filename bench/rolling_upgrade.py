@@ -49,8 +49,8 @@ def start_guest_writer(stack: ExitStack, cluster: Cluster, interface: str) -> Gu
     cluster.create_volume(name, "1G")
     uri = cluster.attach_volume(name)
     socket_path = cluster.get_volume(name)["attachment"]["vhost_user_socket_path"]
-    qemu_arguments = build_nbd_arguments(uri) if interface == "nbd" else build_vhost_user_arguments(socket_path)
-    return GuestWriter(stack.enter_context(Guest(qemu_arguments)))
+    arguments = build_nbd_arguments(uri) if interface == "nbd" else build_vhost_user_arguments(socket_path)
+    return GuestWriter(stack.enter_context(Guest(arguments)))
 
 
 def run_benchmark(arguments: argparse.Namespace) -> Summary:

@@ -12,7 +12,8 @@ class QuorumFaultDriver(RecoveryFaultDriver):
     def _choose_isolated_nodes(self):
         """Returns a healthy volume's owner, the other host and one of its servers. Prefers quorum volumes."""
         self._cli.wait_until_healthy()
-        volume = self._get_volume(self._random.choice(self._list_quorum_volumes(*self._hosts) or self._volumes))
+        names = self._list_quorum_volumes(*self._hosts) or self._volumes
+        volume = self._get_volume(self._random.choice(names))
         return (volume["host"], next(host for host in self._hosts if host != volume["host"]),
                 self._random.choice(volume["replicas"])["server"])
 

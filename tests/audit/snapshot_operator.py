@@ -227,7 +227,8 @@ class SnapshotOperator:
 
     def _end_exports(self):
         while self._exports:
-            self._cli.run_command("snapshot", "unexport", self._exports[-1][0], "--host", self._exports[-1][1])
+            snapshot, host = self._exports[-1]
+            self._cli.run_command("snapshot", "unexport", snapshot, "--host", host)
             self._exports.pop()
 
     def _record_export(self, snapshot):
@@ -351,15 +352,27 @@ def list_disks_with_layers(command_line, servers):
             if disk["report"] and disk["report"].get("snapshots")]
 
 
+def delete_orphans(command_line, servers):
+    for server in servers:
+        if command_line.query_json("server", "show", server)["orphaned_replicas"]:
+            print(command_line.run_command("server", "delete-orphans", server, "--allow-data-loss"))
+
+
 def wait_until_layers_are_freed(command_line, record_directory, timeout=120):
-    """Omits the servers that were declared lost, since they keep their replicas for a salvage."""
+    """Omits the servers that were declared lost, since they keep their replicas for a salvage.
+
+    Only an old copy of etcd or of a disk may leave orphans of deleted clones, which need a command.
+    """
+    faults = read_entries(record_directory, "faults*.jsonl")
     servers = {server["name"] for server in command_line.query_json("server", "list")}.difference(*(
-        fault.targets for fault in read_entries(record_directory, "faults*.jsonl")
-        if fault.kind == "declared_loss"))
+        fault.targets for fault in faults if fault.kind == "declared_loss"))
+    allows_orphans = any(fault.kind in ("etcd_restore", "unverified", "old_disk") for fault in faults)
     deadline = time.monotonic() + timeout
     while disks := list_disks_with_layers(command_line, servers):
         if time.monotonic() > deadline:
             raise TimeoutError(f"disks still have layers {timeout} s after the last deletion: {disks}")
+        if allows_orphans:
+            delete_orphans(command_line, servers)
         time.sleep(0.3)
 
 

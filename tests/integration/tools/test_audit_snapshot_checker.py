@@ -47,7 +47,8 @@ def test_clone_has_its_own_writes_and_its_source_has_none():
     assert list_violations([1, 2, 0, 0], *clone, make_image("vol@s", [9, 2, 0, 0]))
 
 
-@pytest.mark.parametrize("equal_ranges, is_allowed", [([], True), ([(0, 1), (2, 2)], True), ([(0, 2)], False)])
+@pytest.mark.parametrize("equal_ranges, is_allowed", [
+    ([], True), ([(0, 1), (2, 2)], True), ([(0, 2)], False)])
 def test_export_lists_each_changed_sector(equal_ranges, is_allowed):
     later_entries = (SimpleNamespace(type="copy", name="vol@t", source="vol", start=12.5, end=12.6),
                      make_image("vol@t", [1, 2, 0, 0]),
@@ -61,7 +62,7 @@ def test_failed_group_leaves_no_single_snapshot():
 
 @pytest.mark.parametrize("first_value, second_value, is_allowed", [
     (0, 0, True), (1, 0, True), (1, 2, True), (0, 2, False)])
-def test_group_has_each_write_that_precedes_one_of_its_writes(tmp_path, first_value, second_value, is_allowed):
+def test_group_has_a_prefix_of_the_writes_to_all_volumes(tmp_path, first_value, second_value, is_allowed):
     """During the command, write 1 is acknowledged on vol1 before write 2 is sent to vol2."""
     for write_id, value in enumerate((first_value, second_value), 1):
         volume, start = f"vol{write_id}", 10 + 2 * write_id
