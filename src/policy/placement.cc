@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <set>
 
 #include "base/status_macros.h"
 #include "base/units.h"
@@ -87,10 +88,19 @@ absl::StatusOr<pb::ReplicaLocation> Placer::PlaceReplica(const PlacementRequest&
       return MakeLocation(*chosen, *ChooseDisk(*chosen, request));
   }
   constexpr std::array kDomainPhrases = {"", " in a second failure domain", " in a third failure domain"};
+  const char* domain_phrase =
+      kDomainPhrases[std::min(request.peer_servers.size(), kDomainPhrases.size() - 1)];
+  std::set<std::string_view> domains;
+  for (const auto& [name, server] : topology_.servers) {
+    if (!server->lost()) domains.insert(GetFailureDomain(*server));
+  }
+  if (domains.size() <= request.peer_servers.size()) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the cluster has no server{}; add one, or change a server's failure_domain", domain_phrase));
+  }
   return absl::ResourceExhaustedError(fmt::format(
       "no available server{}{} has {}; start or add servers, delete volumes, or raise overcommit_ratio",
-      request.uses_quorum ? " of release 3.0.0 or later" : "",
-      kDomainPhrases[std::min(request.peer_servers.size(), kDomainPhrases.size() - 1)],
+      request.uses_quorum ? " of release 3.0.0 or later" : "", domain_phrase,
       DescribeDiskRequirement(request)));
 }
 

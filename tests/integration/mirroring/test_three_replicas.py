@@ -43,7 +43,7 @@ def test_invalid_counts_change_nothing(start_cluster):
     cluster.create_volume("vol0", "1G", ("server0", "server2"))
     create = ("volume", "create", "refused", "--size", "1G")
     for arguments, cause in (((*create, "--replicas", 1), "--replicas"),
-                             ((*create, "--replicas", 3), "third failure domain"),
+                             ((*create, "--replicas", 3), "has no server in a third failure domain"),
                              ((*create, "--replicas", 3, "--servers", "server0,server2"), "replica_count=3"),
                              ((*create, "--servers", "server0,server2,server2"), "different servers"),
                              ((*create, "--servers", "server0,server2,server1"), "same failure domain"),
