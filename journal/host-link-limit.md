@@ -58,4 +58,7 @@ formula above did. The rebuild got 15%. The rest was lost to pacing, the store's
 
 **We shipped the second row, and reverted it.** The 20% is a promise, and the 15% only a target, which is therefore missed. There was an earlier warning: `SaturationByResyncRevealsTheBandwidth` had
 to be changed to pass. It and `DiskThatIsSlowerThanAtItsFormattingKeepsItsLimit` are restored, and the change is in [experiments/steady_bandwidth_check](../experiments/steady_bandwidth_check/README.md).
-The 15% should come from one model of the device that guests' traffic also informs, and not from a bolder reading of a 70 ms sample. Until then, `disk_bandwidth` gives a rebuild 18%.
+
+**No method can reach 15% on a quiet disk and keep that promise.** Take a plain disk of bandwidth B, and the same disk behind a throttle of B/2 with an allowance of 100 ms. The throttle holds 0.05 B, and a burst at full speed
+empties it after 100 ms, when 0.1 B has passed. So the two answer alike until some second has carried over 10% of B, which is already over 20% of the throttled one. The ceiling is therefore 10%, or 9.3% with pacing, and a later run
+measured 6.5% again. Only guests that load the disk could prove more. A check of 100 ms instead of 70 ms would gain about one point, and has no margin. `disk_bandwidth` gives a rebuild 18%.

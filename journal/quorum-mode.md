@@ -58,6 +58,21 @@ The target was 10%. [docs/quorum.md](../docs/quorum.md#cost) has the figures: sm
 | Depth 1 on tmpfs is 15 to 22% faster in quorum mode. | Not explained. On the disk it is equal. |
 | Default volumes, 4 KiB at depth 32, against the commit before this work; medians of 7 alternating rounds | 84,200 against 84,700 IOPS, and 7.6 against 7.5 µs of host CPU time |
 
+### The wait, and not the request
+
+A later series measured [variants](../experiments/quorum_read_variants/README.md), with 15 alternating rounds each on four cores of a busy machine. Each cell is the median increase of the latency, and the same variant
+has differed by 19 points between two runs.
+
+| Variant | 4 KiB at depth 32: tmpfs | The same, devices of 0.2 ms | 128 KiB at depth 8: tmpfs | The same, 0.2 ms |
+| --- | --- | --- | --- | --- |
+| **Shipped** | 40% | 17% | 8% | 12% |
+| Send the requests, but do not wait for them (unsafe) | 8% | −7% | −3% | 5% |
+| Ask both servers if the reads were split between them | 61% | 16% | 3% | 9% |
+| No further request when the data has arrived first | 33% | 22% | 10% | 8% |
+
+So cheaper requests cannot reach 10%. A deep queue is split between both servers, and each read then waits for the later of two busy threads instead of its own. That wait is the rule itself. A thread that only
+confirms would shorten it, but would have to share each replica's fence with the disk's thread, and was not built.
+
 Not tried: keeping confirmation requests out of the polling policy's statistics.
 
 ## A dead host
