@@ -176,14 +176,14 @@ def test_quorum_volume_attaches_after_loss_of_host_and_server(start_cluster):
     assert try_read_sector(uri, timeout_ms=60_000) == b"n" * 512
 
 
-@pytest.fixture
-def cluster(start_cluster):
+def start_cluster_with_volume(start_cluster):
     cluster = start_cluster(servers=2, hosts=2, disks_per_server=1, disk_size="256M")
     cluster.create_attached_volumes(1, "16M")
     return cluster
 
 
-def test_restarted_host_offers_the_size_that_commands_have_confirmed(cluster):
+def test_restarted_host_offers_the_size_that_commands_have_confirmed(start_cluster):
+    cluster = start_cluster_with_volume(start_cluster)
     uri = cluster.get_volume("vol0")["nbd_uri"]
     cluster.run("cluster", "kill", "host0")
     result = cluster.run("volume", "resize", "vol0", "--size", "32M", check=False)
@@ -200,7 +200,9 @@ def test_restarted_host_offers_the_size_that_commands_have_confirmed(cluster):
     cluster.run("volume", "resize", "vol0", "--size", "32M")
 
 
-def test_takeover_fails_only_while_another_host_may_write(cluster):
+def test_takeover_fails_only_while_another_host_may_write(start_cluster):
+    cluster = start_cluster_with_volume(start_cluster)
+
     def take_over(host):
         result = cluster.run("volume", "attach", "vol0", "--host", host, "--takeover", check=False)
         assert "its I/O waits" in result.stderr
