@@ -41,12 +41,28 @@ A write that waited in the kernel while the destination's daemon was down, and t
 | Reconnect again when the new socket closes | A reconfigure reports success and drops the socket if the kernel has not yet noticed the old one's end. |
 | One thread for all netlink calls | The kernel serializes them anyway, and the order lets a disconnect follow an unfinished connect. |
 
-Linux 6.12 freezes the queue in a resize while it holds the netlink mutex. If the socket dies then, the requests need a reconnect, which needs that mutex. A short driver timeout during the resize
-would end that hang with I/O errors, but would also fail any request slower than 750 ms. The daemon only defers a resize on a stalled volume.
+## Resizes on Linux 6.12
 
-An independent model tester reproduced the hang at the first attempt, with a volume limited to 25 IOPS and a SIGKILL once the thread was in `blk_mq_freeze_queue_wait`. It is worse than the
-source had suggested: that thread is uninterruptible, so the daemon keeps its files and no successor starts. It is open. A resize in a child process would free the daemon but not the devices,
-and no online resize on such kernels would cost every user more than this window, which is one request's latency.
+`nbd_set_size` freezes the queue, so it waits uninterruptibly for every request, while it holds the generic netlink mutex. If the socket dies then, the requests need a reconnect, which needs that mutex.
+An independent model tester reproduced the hang at the first attempt, with a volume limited to 25 IOPS and a SIGKILL. The daemon kept its files, so no successor started, and every volume of the host hung until a reboot.
+
+| Option | Verdict |
+| --- | --- |
+| Defer the resize on a stalled volume | Kept, but it only narrows the window to one request's latency. |
+| Resize in a child process | Frees the daemon and its sockets. The mutex stays held, so no device on the host could ever reconnect. |
+| Let that child hold the daemon's end of the socket | Worse: a sender would block in `sendmsg` with `tx_lock`, which the timeout handler needs. |
+| A second connection as a spare | With two, every timeout closes a healthy connection. |
+| A process that relays and repeats the requests during a resize | The only one that fails no request, if that process survives. It must take over the socket between two requests, and later daemons would have to admit it as the device. Not built. |
+| **A child process, and driver timeouts only during the resize** | Chosen. The requests fail after 8 s, or 2 s without a connection, which ends the freeze. |
+
+Three details follow from the source. A request keeps the timeouts that it started with, so the child waits for the older ones before and after it sets the driver's: a write to `max_sectors_kb` does that without the mutex.
+I first used the write to `io_timeout` for this, but 6.12.124 exempts it from the freeze. A request with the old 750 ms then closed the connection in one ordinary resize of three; the test now pauses the daemon in one.
+The message with the size also restores the timeouts, since the driver applies them afterwards, even if the child has been killed. And a reconnect clears the flag `NBD_RT_DISCONNECTED`, so the device works again.
+
+The costs are a process and three freezes instead of one for each resize, and that a volume that stalls for 8 s in that window now fails requests instead of waiting.
+
+The slower resize exposed an older bug. A restarted daemon that replaced a device created it before it knew the volume's size, so for 250 ms the path led to an empty device. It now waits for the size.
+I suspected that inherited devices failed requests in that window too. They do not, since their session waits for the attachment's start.
 
 ## Where the record is
 

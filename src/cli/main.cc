@@ -7,6 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/completion.h"
 #include "controller/run_controller.h"
+#include "frontend/kernel_nbd/resize_process.h"
 #include "frontend/vhost_user/proxy_process.h"
 #include "host/run_host.h"
 #include "server/run_server.h"
@@ -77,6 +78,8 @@ int main(int argc, char** argv) {
     sidewinder::vhost_user::RunProxyProcess(argv[1], argv[2]);
     std::_Exit(0);
   }
+  if (argc == 4 && std::string_view(argv[0]) == sidewinder::kernel_nbd::kResizeProgramName)
+    std::_Exit(sidewinder::kernel_nbd::RunResizeProcess(argv[1], argv[2], argv[3]));
   // gRPC then calls getaddrinfo, as the data path does. Its own resolver doubles the wait for each lost
   // query.
   setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);

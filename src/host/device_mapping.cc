@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/status_macros.h"
+#include "frontend/kernel_nbd/resize_process.h"
 #include "host/client_process.h"
 
 namespace sidewinder {
@@ -49,9 +50,10 @@ void DeviceMapping::Update() {
                .nonce = static_cast<uint32_t>(loop_.GenerateRandom())};
   }
   owner_.HandleDeviceChange();
-  if (!record_ || is_calling_driver_) return;
+  // The size is 0 until a restarted daemon has started the attachment, which then calls this again.
+  if (!record_ || is_calling_driver_ || attachment_.device().GetSize() == 0) return;
   if (!is_connected_) return Connect();
-  if (device_size_ < attachment_.device().GetSize()) Resize();
+  if (!is_resizing_ && device_size_ < attachment_.device().GetSize()) Resize();
 }
 
 void DeviceMapping::Unmap() {
@@ -67,7 +69,7 @@ void DeviceMapping::Unmap() {
   }
   record_.reset();
   device_size_ = 0;
-  is_connected_ = is_calling_driver_ = false;
+  is_connected_ = is_calling_driver_ = is_resizing_ = false;
   owner_.HandleDeviceChange();
 }
 
@@ -132,23 +134,23 @@ void DeviceMapping::HandleConnectResult(const absl::StatusOr<uint32_t>& index, F
 }
 
 void DeviceMapping::Resize() {
-  // While a resize waits for the device's requests, the kernel cannot reconnect or disconnect any device.
+  // A request that waits for several seconds during a resize fails.
   if (attachment_.GetStatus().activity().oldest_wait_microseconds() * 1us >= kMaxWaitBeforeResize)
     return ScheduleUpdate(kDeviceRetryInterval);
   const uint64_t size = attachment_.device().GetSize();
-  is_calling_driver_ = true;
-  directory_.driver_calls().StartCall(
-      loop_,
-      [device = kernel_nbd::Device{*record_->index, directory_.FormatIdentifier(*record_)}, size] {
-        return kernel_nbd::ResizeDevice(device, size);
-      },
-      scope_.Bind([this, size](const absl::Status& status) {
-        is_calling_driver_ = false;
-        if (!status.ok()) return HandleError(status);
-        status_ = absl::OkStatus();
-        device_size_ = size;
-        Update();
-      }));
+  is_resizing_ = true;
+  auto handle_result = scope_.Bind([this, size](const absl::Status& status) {
+    is_resizing_ = false;
+    if (!status.ok()) return HandleError(status);
+    status_ = absl::OkStatus();
+    device_size_ = size;
+    Update();
+  });
+  kernel_nbd::StartResizeProcess(
+      {*record_->index, directory_.FormatIdentifier(*record_)}, size,
+      [inbox = loop_.inbox(), handle_result](const absl::Status& status) {
+        inbox->Post([handle_result = handle_result, status]() mutable { handle_result(status); });
+      });
 }
 
 void DeviceMapping::HandleError(const absl::Status& status) {

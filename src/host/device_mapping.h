@@ -48,6 +48,7 @@ class DeviceMapping {
   uint64_t device_size_ = 0;  // 0 if it is unknown.
   bool is_connected_ = false;
   bool is_calling_driver_ = false;
+  bool is_resizing_ = false;  // A resize can wait for a reconnect or a disconnect, so it delays neither.
   absl::Status status_;
   Timer update_timer_;
   CallbackScope scope_;  // Ends with the record.

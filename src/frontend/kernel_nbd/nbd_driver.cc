@@ -5,6 +5,7 @@
 #include <linux/nbd-netlink.h>
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 
 #include <atomic>
@@ -25,18 +26,17 @@ namespace sidewinder::kernel_nbd {
 namespace {
 
 constexpr uint64_t kDeadConnectionTimeoutSeconds = uint64_t{10} * 365 * 24 * 3600;
+// Without NBD_ATTR_TIMEOUT, this timeout never closes the connection. It repeats a request if the connection
+// has been replaced, which the block layer's timer can delay by another second.
+constexpr uint64_t kRequestTimeoutMilliseconds = 750;
+// These two replace the timeouts above during a resize, in which the driver cannot accept a new connection.
+constexpr uint64_t kResizeDeadConnectionTimeoutSeconds = 2;
+constexpr uint64_t kResizeRequestTimeoutSeconds = 8;
 // Without the flags for flush and FUA the device is write-through: every acknowledged write is durable.
 constexpr uint64_t kServerFlags = nbd::kHasFlags | nbd::kSendTrim | nbd::kSendWriteZeroes;
-
-constexpr std::pair<std::string_view, std::string_view> kQueueSettings[] = {
-    // Without NBD_ATTR_TIMEOUT, this timeout never closes the connection. It repeats a request if the
-    // connection has been replaced, which the block layer's timer can delay by another second.
-    {"io_timeout", "750"},
-    // A scheduler changes the tag of a request whose transmission a signal interrupts, which loses its reply.
-    {"scheduler", "none"},
-    // The driver's 128 requests must fit NbdServer::kMaxConnectionBytes. If unread replies paused the
-    // session, the driver's sender, timeout handler and receiver could wait for each other.
-    {"max_sectors_kb", "512"}};
+// The driver's 128 requests must fit NbdServer::kMaxConnectionBytes. If unread replies paused the session,
+// the driver's sender, timeout handler and receiver could wait for each other.
+constexpr std::string_view kMaxRequestKibibytes = "512";
 
 int StoreDeviceIndex(nl_msg* reply, void* index) {
   if (const nlattr* attribute = nlmsg_find_attr(nlmsg_hdr(reply), GENL_HDRLEN, NBD_ATTR_INDEX))
@@ -88,30 +88,77 @@ void AddSocket(nl_msg* message, const FileDescriptor& socket) {
   nla_nest_end(message, sockets);
 }
 
-absl::Status ReconfigureDevice(const Device& device, absl::FunctionRef<void(nl_msg*)> add_attributes) {
-  // The driver compares the identifier too, but accepts any for a device that has none.
-  const auto identifier = ReadFile(fmt::format("/sys/block/nbd{}/backend", device.index));
-  absl::Status status = identifier.status();
-  if (status.ok() && *identifier != device.identifier + "\n") status = absl::NotFoundError("");
-  if (status.ok()) {
-    status = RunCommand(NBD_CMD_RECONFIGURE, [&](nl_msg* message) {
-               nla_put_u32(message, NBD_ATTR_INDEX, device.index);
-               nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, device.identifier.c_str());
-               add_attributes(message);
-             }).status();
-  }
-  if (!absl::IsNotFound(status) && !absl::IsInvalidArgument(status)) return status;
+std::string GetSysfsPath(const Device& device, std::string_view name) {
+  return fmt::format("/sys/block/nbd{}/{}", device.index, name);
+}
+
+// Returns 0 if the attribute is unreadable.
+uint64_t ReadNumberAttribute(const Device& device, std::string_view name) {
+  uint64_t number = 0;
+  return absl::SimpleAtoi(ReadFile(GetSysfsPath(device, name)).value_or(""), &number) ? number : 0;
+}
+
+uint64_t ReadDeviceSize(const Device& device) { return ReadNumberAttribute(device, "size") * kSectorSize; }
+
+absl::Status MakeDisconnectedError(const Device& device) {
   return absl::NotFoundError(GetDeviceNodePath(device.index) + " has been disconnected");
 }
 
-absl::Status ConfigureQueue(uint32_t index) {
-  for (const auto& [name, value] : kQueueSettings) {
-    const std::string path = fmt::format("/sys/block/nbd{}/queue/{}", index, name);
-    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-    if (!file.IsOpen() || write(file.get(), value.data(), value.size()) < 0)
-      return absl::ErrnoToStatus(errno, "cannot write " + path);
-  }
+absl::Status CheckIdentifier(const Device& device) {
+  const auto identifier = ReadFile(GetSysfsPath(device, "backend"));
+  if (identifier.ok() ? *identifier != device.identifier + "\n" : absl::IsNotFound(identifier.status()))
+    return MakeDisconnectedError(device);
+  return identifier.status();
+}
+
+absl::Status ReconfigureDevice(const Device& device, absl::FunctionRef<void(nl_msg*)> add_attributes) {
+  // The driver compares the identifier too, but accepts any for a device that has none.
+  SW_RETURN_IF_ERROR(CheckIdentifier(device));
+  const absl::Status status =
+      RunCommand(NBD_CMD_RECONFIGURE, [&](nl_msg* message) {
+        nla_put_u32(message, NBD_ATTR_INDEX, device.index);
+        nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, device.identifier.c_str());
+        add_attributes(message);
+      }).status();
+  return absl::IsNotFound(status) || absl::IsInvalidArgument(status) ? MakeDisconnectedError(device) : status;
+}
+
+absl::Status WriteQueueSetting(const Device& device, std::string_view name, std::string_view value) {
+  SW_RETURN_IF_ERROR(CheckIdentifier(device));
+  const std::string path = GetSysfsPath(device, fmt::format("queue/{}", name));
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file.IsOpen() || write(file.get(), value.data(), value.size()) < 0)
+    return absl::ErrnoToStatus(errno, "cannot write " + path);
   return absl::OkStatus();
+}
+
+absl::Status SetRequestTimeout(const Device& device, uint64_t milliseconds) {
+  return WriteQueueSetting(device, "io_timeout", std::to_string(milliseconds));
+}
+
+// Requires that the device is empty, so that it has no request to wait for.
+absl::Status ConfigureNewDevice(const Device& device, uint64_t size) {
+  SW_RETURN_IF_ERROR(SetRequestTimeout(device, kRequestTimeoutMilliseconds));
+  // A scheduler changes the tag of a request whose transmission a signal interrupts, which loses its reply.
+  SW_RETURN_IF_ERROR(WriteQueueSetting(device, "scheduler", "none"));
+  SW_RETURN_IF_ERROR(WriteQueueSetting(device, "max_sectors_kb", kMaxRequestKibibytes));
+  return ReconfigureDevice(device, [&](nl_msg* message) { nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size); });
+}
+
+// A kernel that waits for the requests in a resize also does so for this setting, but blocks no other call.
+absl::Status WaitForRequests(const Device& device) {
+  return WriteQueueSetting(device, "max_sectors_kb", kMaxRequestKibibytes);
+}
+
+// A request keeps the timeouts that it started with, so each change waits for the older requests.
+absl::Status EnableResizeTimeouts(const Device& device) {
+  SW_RETURN_IF_ERROR(SetRequestTimeout(device, 1000 * kResizeRequestTimeoutSeconds));
+  SW_RETURN_IF_ERROR(WaitForRequests(device));
+  SW_RETURN_IF_ERROR(ReconfigureDevice(device, [](nl_msg* message) {
+    nla_put_u64(message, NBD_ATTR_TIMEOUT, kResizeRequestTimeoutSeconds);
+    nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kResizeDeadConnectionTimeoutSeconds);
+  }));
+  return WaitForRequests(device);
 }
 
 }  // namespace
@@ -156,8 +203,7 @@ absl::StatusOr<Device> ConnectDevice(const std::string& identifier, uint64_t siz
   SW_RETURN_IF_ERROR(CheckSupport());
   Device device{.identifier = identifier};
   SW_ASSIGN_OR_RETURN(device.index, RunCommand(NBD_CMD_CONNECT, add_attributes));
-  absl::Status status = ConfigureQueue(device.index);
-  if (status.ok()) status = ResizeDevice(device, size);
+  const absl::Status status = ConfigureNewDevice(device, size);
   if (status.ok()) return device;
   DisconnectDevice(identifier).IgnoreError();
   return status;
@@ -167,8 +213,26 @@ absl::Status ReconnectDevice(const Device& device, const FileDescriptor& socket)
   return ReconfigureDevice(device, [&](nl_msg* message) { AddSocket(message, socket); });
 }
 
-absl::Status ResizeDevice(const Device& device, uint64_t size) {
-  return ReconfigureDevice(device, [&](nl_msg* message) { nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size); });
+absl::Status GrowDevice(const Device& device, uint64_t size) {
+  // The call that an earlier daemon started may still run.
+  const FileDescriptor lock(open(GetSysfsPath(device, "").c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock.IsOpen() || flock(lock.get(), LOCK_EX) != 0)
+    return absl::ErrnoToStatus(errno, "cannot lock " + GetSysfsPath(device, ""));
+  const bool is_smaller = ReadDeviceSize(device) < size;
+  absl::Status status = is_smaller ? EnableResizeTimeouts(device) : absl::OkStatus();
+  // The driver applies the size first, and then the timeouts.
+  SW_RETURN_IF_ERROR(ReconfigureDevice(device, [&](nl_msg* message) {
+    if (is_smaller && status.ok()) nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size);
+    nla_put_u64(message, NBD_ATTR_TIMEOUT, 0);
+    nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kDeadConnectionTimeoutSeconds);
+  }));
+  status.Update(SetRequestTimeout(device, kRequestTimeoutMilliseconds));
+  return status;
+}
+
+bool HasFinishedGrowing(const Device& device, uint64_t size) {
+  return ReadDeviceSize(device) >= size &&
+         ReadNumberAttribute(device, "queue/io_timeout") < 1000 * kResizeRequestTimeoutSeconds;
 }
 
 absl::Status DisconnectDevice(const std::string& identifier) {

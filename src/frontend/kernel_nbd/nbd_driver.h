@@ -33,8 +33,11 @@ absl::StatusOr<Device> ConnectDevice(const std::string& identifier, uint64_t siz
 // Succeeds and drops `socket` if the kernel still uses the previous one. Returns NotFound if the device has
 // been disconnected.
 absl::Status ReconnectDevice(const Device& device, const FileDescriptor& socket);
-// Linux 6.12 first waits for the device's requests, and blocks all other calls meanwhile.
-absl::Status ResizeDevice(const Device& device, uint64_t size);
+// Never shrinks the device. Linux 6.12 waits for the device's requests, and for some of that time blocks the
+// calls for all devices. Requests that are not answered then fail after about 10 s, which ends that wait.
+absl::Status GrowDevice(const Device& device, uint64_t size);
+// Only reads sysfs. True if the device has at least `size`, and GrowDevice has restored its timeouts.
+bool HasFinishedGrowing(const Device& device, uint64_t size);
 // Fails the device's present and future requests. Succeeds if no device has `identifier`.
 absl::Status DisconnectDevice(const std::string& identifier);
 

@@ -5,7 +5,7 @@ from contextlib import contextmanager, suppress
 
 import pytest
 
-from case_helpers import get_released_executable, known_bug, wait_for_promise
+from case_helpers import get_released_executable, wait_for_promise
 from harness import MAX_GUEST_WAIT_MS, SIDEWINDER_EXECUTABLE, wait_until
 from harness.host_guest import HostGuest
 
@@ -269,25 +269,65 @@ def test_kernel_block_device():
             raise
 
 
+def get_device_size(guest, path):
+    return 512 * int(guest.run(f"cat /sys/block/$(basename $(readlink {path}))/size"))
+
+
+def interrupt_resize(guest, process_id, path, command):
+    """Pauses the daemon while the driver holds the netlink mutex and waits for it. Then runs `command`."""
+    tasks = f"/proc/{process_id}/task/*"
+    is_in_driver = (f"grep -qs nbd_genl {tasks}/stack "
+                    f"$(cat {tasks}/children 2>/dev/null | sed -E 's,[0-9]+,/proc/&/stack,g')")
+    size_path = f"/sys/block/$(basename $(readlink {path}))/size"
+    for _ in range(10):  # The pause can miss that moment.
+        size = get_device_size(guest, path) + MIB
+        guest.run(f"rm -f /tmp/result; (until {is_in_driver} || grep -qx {size // 512} {size_path}; do :; "
+                  f"done; kill -STOP {process_id}; sleep 0.3; {is_in_driver} && {command}; result=$?; "
+                  f"kill -CONT {process_id}; echo $result >/tmp/result) >/dev/null 2>&1 &")
+        with suppress(RuntimeError):  # The host may not answer.
+            guest.run_sidewinder("volume", "resize", "resized", "--size", size)
+        wait_until(lambda: run_check(guest, "test -s /tmp/result"), "the pause ends")
+        if guest.run("cat /tmp/result") == "0\n":
+            return size
+        wait_until(lambda: get_device_size(guest, path) == size, "the device grows")
+    pytest.fail("no pause fell into the driver's wait")
+
+
 @pytest.mark.isolated
-@known_bug("Linux 6.12 waits in a resize for requests that only the killed daemon could complete")
 def test_daemon_that_is_killed_during_a_resize_exits():
     with HostGuest("linux-image-6.12-cloud-amd64") as guest:
         guest.run("insmod /nbd.ko")
         guest.start_cluster()
-        path = create_device(guest, "vol0")
-        guest.run_sidewinder("volume", "limit", "vol0", "--iops", 25)  # Each request then waits for 0.3 s.
+        path, other_path = create_device(guest, "resized"), create_device(guest, "other")
+        guest.run_sidewinder("volume", "limit", "resized", "--iops", 25)  # Each request then waits for 0.6 s.
         guest.run(f"fio --name=load --thread --filename={path} --direct=1 --ioengine=libaio --rw=randwrite "
-                  "--iodepth=8 --time_based --runtime=600 >/dev/null 2>&1 &")
+                  "--iodepth=16 --offset=1M --time_based --runtime=600 >/dev/null 2>&1 &")
         wait_for_writes(guest, path)
         process_id = int(guest.run("ps -o pid,args | awk '/[h]ost0.host.toml/ { print $1 }'"))
-        guest.run(f"(until grep -qs freeze_queue /proc/{process_id}/task/*/wchan || "
-                  f"[ $(blockdev --getsize64 {path}) -gt {64 * MIB} ]; do :; done; "
-                  f"kill -KILL {process_id}) >/dev/null 2>&1 &")
-        with suppress(RuntimeError):  # The host may not answer.
-            guest.run_sidewinder("volume", "resize", "vol0", "--size", "128M")
+        size = interrupt_resize(guest, process_id, path, "sleep 2")
+        wait_until(lambda: get_device_size(guest, path) == size, "the busy device grows")
+        assert guest.list_io_errors() == []
+        wait_for_writes(guest, path)
+
+        size = interrupt_resize(guest, process_id, path, f"kill -KILL {process_id}")
+        kill_time = time.monotonic()
+        guest.run(f"({format_write('other', other_path)}; echo $? >/tmp/status) >/dev/null 2>&1 &")
         has_files = f"ls /proc/{process_id}/task/*/fd | grep -q '^[0-9]'"
         wait_for_promise(lambda: not run_check(guest, has_files), "the daemon closes its files", timeout=10)
+        start_host(guest, "host0")
+        wait_until(lambda: run_check(guest, "test -s /tmp/status"), "the other device's write ends")
+        print(f"the other device waited {time.monotonic() - kill_time:.1f} s")
+        assert (guest.run("cat /tmp/status"), read_text(guest, other_path)) == ("0\n", "other")
+        wait_until(lambda: run_check(guest, format_write("resized", path)), "the resized device works again")
+        assert (get_device_size(guest, path), read_text(guest, path)) == (size, "resized")
+
+        # With the timeouts of the resize, this write would fail after 2 s.
+        guest.run_sidewinder("cluster", "kill", "host0")
+        guest.run(f"rm /tmp/status; ({format_write('late', path)}; echo $? >/tmp/status) >/dev/null 2>&1 &")
+        time.sleep(3)
+        start_host(guest, "host0")
+        wait_until(lambda: run_check(guest, "test -s /tmp/status"), "the write ends")
+        assert (guest.run("cat /tmp/status"), read_text(guest, path)) == ("0\n", "late")
 
 
 def test_released_host_is_refused_before_a_takeover(start_cluster):
