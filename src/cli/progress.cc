@@ -59,7 +59,8 @@ absl::Status WaitForCompletion(const Arguments& arguments,
   const MonotonicTime start_time = std::chrono::steady_clock::now();
   CompletionEstimator estimator;
   ProgressLine line;
-  for (Duration interval = 20ms;; interval = std::min<Duration>(interval * 2, 500ms)) {
+  // Slow growth, since the last interval is added to the operation's duration.
+  for (Duration interval = 10ms;; interval = std::min<Duration>(interval * 9 / 8, 500ms)) {
     const absl::StatusOr<Progress> progress = get_progress();
     const MonotonicTime current_time = std::chrono::steady_clock::now();
     std::string text(progress.status().message());

@@ -1,8 +1,40 @@
 #include "host/export_device.h"
 
+#include <algorithm>
+
 #include "protocol/export_volume.h"
 
 namespace sidewinder {
+
+void ExportDevice::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
+  if (range.offset >= allocation_window_.offset && range.end() <= allocation_window_.end())
+    return loop_.Post(scope_.Bind(std::bind_front(std::move(callback), ListCachedAllocation(range))));
+  // The NBD session sizes its queries by the density of the data, so this bounds the number of ranges too.
+  constexpr uint64_t kWindowLengthFactor = 32;
+  const uint64_t length = std::max(range.length, std::min(kWindowLengthFactor * range.length, kGiB));
+  const ByteRange window = ByteRange{range.offset, length}.Intersect({0, GetSize()});
+  volume_.GetAllocatedRanges(window, [=, this, callback = std::move(callback)](
+                                         absl::StatusOr<std::vector<ByteRange>> ranges) mutable {
+    if (!ranges.ok()) return callback(ranges.status());
+    allocation_window_ = window;
+    cached_allocation_ = *std::move(ranges);
+    callback(ListCachedAllocation(range));
+  });
+}
+
+std::vector<ByteRange> ExportDevice::ListCachedAllocation(ByteRange range) const {
+  std::vector<ByteRange> ranges;
+  for (auto entry = std::ranges::upper_bound(cached_allocation_, range.offset, {}, &ByteRange::end);
+       entry != cached_allocation_.end() && entry->Overlaps(range); ++entry)
+    ranges.push_back(entry->Intersect(range));
+  return ranges;
+}
+
+void ExportDevice::ClearCaches() {
+  cached_pages_.clear();
+  allocation_window_ = {};
+  cached_allocation_ = std::vector<ByteRange>();
+}
 
 void ExportDevice::GetChangedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) {
   std::vector<ByteRange> changed_ranges;

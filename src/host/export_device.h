@@ -25,9 +25,7 @@ class ExportDevice final : public BlockDevice {
   void WriteZeroes(ByteRange /*range*/, StatusCallback callback) override {
     RefuseWrite(std::move(callback));
   }
-  void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override {
-    volume_.GetAllocatedRanges(range, std::move(callback));
-  }
+  void GetAllocatedRanges(ByteRange range, ResultCallback<std::vector<ByteRange>> callback) override;
 
   bool IsReadOnly() const override { return true; }
   std::string_view GetChangeBase() const override { return source_.base(); }
@@ -35,19 +33,23 @@ class ExportDevice final : public BlockDevice {
 
   void SelectClient(ClientId client) override { volume_.SelectClient(client); }
   // An earlier client may have read the bitmap before it was complete.
-  void AddClient(ClientId /*client*/, uint64_t /*process_id*/) override { cached_pages_.clear(); }
-  void RemoveClient(ClientId /*client*/) override { cached_pages_.clear(); }
+  void AddClient(ClientId /*client*/, uint64_t /*process_id*/) override { ClearCaches(); }
+  void RemoveClient(ClientId /*client*/) override { ClearCaches(); }
   void CancelClientRequests(ClientId client) override { volume_.CancelClientRequests(client); }
 
  private:
+  void ClearCaches();
+  std::vector<ByteRange> ListCachedAllocation(ByteRange range) const;
   void LoadPage(uint64_t offset, StatusCallback callback);
   void RefuseWrite(StatusCallback callback);
 
   EventLoop& loop_;
   BlockDevice& volume_;
   const pb::ExportSource source_;
-  // The bitmap, by the offset of each page. QEMU sends a query for each extent, and walks the map twice.
-  std::map<uint64_t, std::vector<uint8_t>> cached_pages_;
+  // QEMU sends a query for each extent, and walks the map twice. The data never changes, so both are cached.
+  std::map<uint64_t, std::vector<uint8_t>> cached_pages_;  // The bitmap, by the offset of each page.
+  ByteRange allocation_window_;
+  std::vector<ByteRange> cached_allocation_;  // The allocated ranges in `allocation_window_`.
   CallbackScope scope_;
 };
 

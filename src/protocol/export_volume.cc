@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace sidewinder {
 namespace {
@@ -62,8 +63,10 @@ std::vector<ByteRange> DecodeChangeBits(ByteRange range, uint64_t first_offset,
   std::vector<ByteRange> changed_ranges;
   for (uint64_t offset = range.offset; offset < range.end();) {
     const uint64_t index = (offset - first_offset) / kChangeUnitSize;
-    const uint64_t step_length = bits[index / 8] == 0xff ? 8 * kChangeUnitSize : kChangeUnitSize;
-    const uint64_t end_offset = std::min(AlignUp(offset + 1, step_length), range.end());
+    uint64_t word = 0;  // The bitmap has whole blocks, so it has the whole word.
+    std::memcpy(&word, &bits[index / 64 * sizeof(word)], sizeof(word));
+    const uint64_t end_index = word == UINT64_MAX ? AlignUp(index + 1, 64) : index + 1;
+    const uint64_t end_offset = std::min(first_offset + end_index * kChangeUnitSize, range.end());
     if ((bits[index / 8] >> index % 8 & 1) == 0) {
       if (changed_ranges.empty() || changed_ranges.back().end() != offset)
         changed_ranges.push_back({offset, 0});

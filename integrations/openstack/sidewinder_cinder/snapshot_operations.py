@@ -12,7 +12,8 @@ from .volume_operations import ignore_not_found, remove_stale_attachments, retry
 
 LOG = log.getLogger(__name__)
 
-REVERT_POLL_INTERVAL_SECONDS = 0.5
+MIN_REVERT_POLL_INTERVAL_SECONDS = 0.02
+MAX_REVERT_POLL_INTERVAL_SECONDS = 0.5
 
 
 def create_snapshot(client: AdminClient, volume_name: str, name: str) -> None:
@@ -59,8 +60,10 @@ def revert_volume(client: AdminClient, volume_name: str, name: str) -> None:
         client.call("RevertSnapshot", name=volume_name, snapshot=name)
 
     retry_refusals(try_start)
+    interval = MIN_REVERT_POLL_INTERVAL_SECONDS
     while not has_revert_ended(client, volume_name, name):
-        time.sleep(REVERT_POLL_INTERVAL_SECONDS)
+        time.sleep(interval)
+        interval = min(1.125 * interval, MAX_REVERT_POLL_INTERVAL_SECONDS)
 
 
 def has_revert_ended(client: AdminClient, volume_name: str, name: str) -> bool:

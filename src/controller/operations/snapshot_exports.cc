@@ -118,18 +118,30 @@ absl::StatusOr<RangeSet> FetchChangedRanges(const ControllerContext& context, co
   return changed_ranges;
 }
 
-absl::Status WriteChangeBitmap(const ControllerContext& context, const pb::VolumeLayout& layout,
-                               std::vector<pb::ReplicaLocation> replicas) {
+absl::Status WriteChangePage(const ControllerContext& context, const pb::VolumeLayout& layout,
+                             uint64_t offset, std::vector<pb::ReplicaLocation>& replicas) {
   const pb::ExportSource& source = layout.export_source();
+  SW_ASSIGN_OR_RETURN(const RangeSet ranges, FetchChangedRanges(context, source, offset, replicas));
   pb::StoreExportChangesRequest request;
   request.set_volume_id(layout.volume_id());
-  for (uint64_t offset = 0; !source.base().empty() && offset < source.size_bytes();
-       offset += kChangePageLength) {
-    SW_ASSIGN_OR_RETURN(const RangeSet ranges, FetchChangedRanges(context, source, offset, replicas));
-    request.set_offset(offset);
-    *request.mutable_changed_ranges() = EncodeRanges(ranges.GetRuns());
-    SW_RETURN_IF_ERROR(context.nodes.StoreExportChanges(source.host(), request));
-  }
+  request.set_offset(offset);
+  *request.mutable_changed_ranges() = EncodeRanges(ranges.GetRuns());
+  return context.nodes.StoreExportChanges(source.host(), request);
+}
+
+absl::Status WriteChangeBitmap(const ControllerContext& context, const pb::VolumeLayout& layout,
+                               const std::vector<pb::ReplicaLocation>& replicas) {
+  const pb::ExportSource& source = layout.export_source();
+  if (source.base().empty()) return absl::OkStatus();
+  constexpr uint64_t kMaxWorkerCount = 4;
+  const uint64_t page_count = AlignUp(source.size_bytes(), kChangePageLength) / kChangePageLength;
+  std::vector<absl::Status> statuses(std::min(page_count, kMaxWorkerCount));
+  RunInParallel(statuses.size(), kMaxWorkerCount, [&](size_t worker) {
+    std::vector<pb::ReplicaLocation> remaining_replicas = replicas;
+    for (uint64_t page = worker; page < page_count && statuses[worker].ok(); page += statuses.size())
+      statuses[worker] = WriteChangePage(context, layout, page * kChangePageLength, remaining_replicas);
+  });
+  for (const absl::Status& status : statuses) SW_RETURN_IF_ERROR(status);
   return absl::OkStatus();
 }
 

@@ -45,6 +45,14 @@ void QueryBlockStatus(BlockDevice& device, ByteRange range, ContextSelection con
   if (needs_changes) device.GetChangedRanges(range, store_ranges(status->changed_ranges));
 }
 
+uint64_t GetLengthOfFirstRanges(const BlockStatus& status, ByteRange range, size_t range_count) {
+  const auto get_end_offset = [&](const std::vector<ByteRange>& ranges) {
+    return ranges.size() > range_count ? ranges[range_count].offset : range.end();
+  };
+  return std::min(get_end_offset(status.allocated_ranges), get_end_offset(status.changed_ranges)) -
+         range.offset;
+}
+
 std::vector<ExtentDescriptor> DescribeAllocation(const BlockStatus& status, ByteRange range,
                                                  size_t max_count) {
   ExtentList extents(range.offset, max_count);

@@ -28,6 +28,9 @@ struct BlockStatus {
 void QueryBlockStatus(BlockDevice& device, ByteRange range, ContextSelection contexts,
                       ResultCallback<BlockStatus> callback);
 
+// Returns the length of the longest prefix of `range` in which neither list has over `range_count` ranges.
+uint64_t GetLengthOfFirstRanges(const BlockStatus& status, ByteRange range, size_t range_count);
+
 // Each describes a prefix of `range` in at most `max_count` extents. The first shows what is outside
 // `changed_ranges` as holes that are not zero.
 std::vector<ExtentDescriptor> DescribeAllocation(const BlockStatus& status, ByteRange range,

@@ -93,7 +93,13 @@ TEST_F(TransmissionTest, BlockStatusListsLittleMoreThanTheLastReplyHeld) {
               EncodeChunk(ChunkType::kBlockStatus,
                           Encode(Be32(kAllocationContextId)) + Encode(ExtentDescriptor{length, 3})));
   };
+  // A few ranges do not shorten the next query, which would take six more round trips for this hole.
   device.allocated_ranges = {{4096, 512}};
+  expect_hole(0, 4096);
+  device.allocated_ranges = {};
+  expect_hole(8192, 16 * kMiB);
+
+  for (uint64_t index = 1; index <= 17; ++index) device.allocated_ranges.push_back({index * 4096, 512});
   expect_hole(0, 4096);
   device.allocated_ranges = {};
   for (const uint32_t length : {256 * kKiB, 512 * kKiB, kMiB}) expect_hole(length, length);
