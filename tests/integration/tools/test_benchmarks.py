@@ -9,9 +9,11 @@ import block_status
 import bulk_copy
 import burst
 import chaos
+import clone_spreading
 import cpu_cost
 import data_path
 import full_volumes
+import interface_times
 import large_discard
 import mass_freeze
 import overload
@@ -61,6 +63,16 @@ def test_exit_status_distinguishes_a_missed_target(target_value, required_value,
 
 def test_large_cluster_and_volumes_use_little_space(check_benchmark):
     check_benchmark(startup, "")
+
+
+def test_guests_run_from_spreading_clones(check_benchmark):
+    check_benchmark(clone_spreading,
+                    "--servers 6 --disks-per-server 1 --clones 25 --image-mib 128 --guests 1")
+
+
+def test_interface_times(run_benchmark):
+    table = run_benchmark(interface_times, "--inputs 1M --interfaces cli --rounds 1")
+    assert "revert_volume, command line, ms" in table.samples
 
 
 @pytest.mark.parametrize("outage", server_outage.OUTAGES)
