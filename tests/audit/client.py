@@ -8,6 +8,7 @@ import contextlib
 import errno
 import itertools
 import multiprocessing
+import os
 import random
 import secrets
 import signal
@@ -223,6 +224,8 @@ class DeepQueueClient(RecordingClient):
 
 def run_client(client_class, arguments):
     asyncio.run(client_class(*arguments).run_until_terminated())
+    # Python 3.11 exits with 1 after a fork from a foreign thread, in which a pytest worker may run its tests.
+    os._exit(0)
 
 
 @contextlib.contextmanager
