@@ -335,4 +335,5 @@ Each file covers one bug: its finder, symptom, cause, fix and test. [Known issue
 - [A test connected to a socket before its host had the volume back](testing/flaky-restored-attachment-test.md)
 - [Two fixes hold only in most runs (open)](testing/intermittent-failures-of-the-last-fixes.md)
 - [Loosened checks of the simulator could hide bugs](testing/loosened-simulator-checks.md)
+- [The failing seeds before release 3.0.0](testing/seeds-of-3.0.0.md)
 - [Ten of 200,000 seeds fail](testing/undiagnosed-seeds-of-2.0.1.md)

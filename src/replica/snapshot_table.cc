@@ -115,7 +115,14 @@ pb::SnapshotList SnapshotTable::StartStream(ReplicaId replica_id) {
     if (copy.state() == pb::SnapshotCopy::SEALED)
       DeleteCopy({replica_id, copy.description().snapshot_id()}, [](const absl::Status&) {});
   }
-  return ListCopies(replica_id);
+  pb::SnapshotList open_list = ListCopies(replica_id);
+  // A host whose list is empty never asks again, so it would not learn of these once they are applied.
+  for (const SnapshotId snapshot_id : snapshots_.ListUnappliedSnapshots(replica_id)) {
+    pb::SnapshotCopy& copy = *open_list.add_copies();
+    copy.mutable_description()->set_snapshot_id(snapshot_id);
+    copy.set_state(pb::SnapshotCopy::SEALED);
+  }
+  return open_list;
 }
 
 void SnapshotTable::DeleteCopy(SnapshotKey key, StatusCallback callback) {

@@ -23,7 +23,7 @@ class SnapshotTable {
   std::optional<pb::SnapshotSummary> SummarizeCopies() const;
 
   // Deletes the sealed copies, since only the stream that sealed one knows whether it is valid. Lists the
-  // rest.
+  // rest, and as sealed each copy that a retry of the store has yet to create.
   pb::SnapshotList StartStream(ReplicaId replica_id);
   // Succeeds if the copy does not exist.
   void DeleteCopy(SnapshotKey key, StatusCallback callback);

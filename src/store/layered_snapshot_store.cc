@@ -195,6 +195,14 @@ std::vector<SnapshotInfo> LayeredSnapshotStore::ListSnapshots(ReplicaId replica_
   return snapshots;
 }
 
+std::vector<SnapshotId> LayeredSnapshotStore::ListUnappliedSnapshots(ReplicaId replica_id) const {
+  std::vector<SnapshotId> snapshot_ids;
+  for (const auto& [layer_number, key] : reserved_keys_) {
+    if (key.replica_id == replica_id) snapshot_ids.push_back(key.snapshot_id);
+  }
+  return snapshot_ids;
+}
+
 void LayeredSnapshotStore::CreateClone(ReplicaId replica_id, std::string metadata, SnapshotKey parent,
                                        StatusCallback callback) {
   queue_.CreateReplicaWithParent(

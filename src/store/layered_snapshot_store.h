@@ -30,6 +30,7 @@ class LayeredSnapshotStore final : public SnapshotStore {
   void ConfirmSnapshot(SnapshotKey key, StatusCallback callback) override;
   void DeleteSnapshot(SnapshotKey key, StatusCallback callback) override;
   std::vector<SnapshotInfo> ListSnapshots(ReplicaId replica_id) const override;
+  std::vector<SnapshotId> ListUnappliedSnapshots(ReplicaId replica_id) const override;
   void CreateClone(ReplicaId replica_id, std::string metadata, SnapshotKey parent,
                    StatusCallback callback) override;
 

@@ -99,6 +99,8 @@ class SnapshotStore {
   virtual void DeleteSnapshot(SnapshotKey key, StatusCallback callback) = 0;
   // In order of snapshot id. Reflects at least every successful mutation. Empty for an unknown replica.
   virtual std::vector<SnapshotInfo> ListSnapshots(ReplicaId replica_id) const = 0;
+  // Those whose creation is admitted and not applied. A failed one stays until a retry applies it.
+  virtual std::vector<SnapshotId> ListUnappliedSnapshots(ReplicaId replica_id) const = 0;
 
   // As Store::CreateReplica, but the replica starts with the contents of the confirmed snapshot `parent`, and
   // with no intent. Copies nothing.

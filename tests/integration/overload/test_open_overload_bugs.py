@@ -21,6 +21,8 @@ OPEN_BUGS = [
      "the merge of a deleted snapshot takes most of the budget from a resync of small blocks"),
     ("mirror_test", "DeepSnapshotScenario.DISABLED_ReadsThroughManyLayersStayWithinBackgroundLimit",
      "a scrub through 120 layers exceeds 20% of a disk of 100 MiB/s"),
+    ("mirror_test", "EjectionTest.DISABLED_HungWriteAfterTwoPausesIsEjectedInTime",
+     "two pauses of a server count as a lack of CPU time, which delays the ejection for a hung write"),
     ("mirror_test", "DelayedAttachTest.DISABLED_ReplicaGoesSilentBesideASlowSurvivor",
      "after a host restart, a silent replica beside a survivor of 900 ms causes a wait of 2.8 s"),
     ("mirror_test", "AttachTimeoutTest.DISABLED_OpenTakesSeveralSlowRoundTrips",

@@ -99,11 +99,15 @@ void AdministerVolume(World& world, VolumeId volume_id) {
     world.admin().AttachVolume(volume_id, world.hosts().front().name(), AttachKind::kGuest);
   world.admin().DetachStandby(volume_id);
   if (volume.status().state() != pb::AttachmentStatus::OPENING || !HasIntactCopy(world, volume_id)) return;
-  for (const auto& replica : volume.status().replicas()) {
-    const pb::ReplicaLocation* location = FindReplica(volume, replica.replica_id());
-    if (location != nullptr && (replica.is_missing() || replica.is_rolled_back()) &&
-        !ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()))
-      return DeclareReplicaLost(world, volume_id, *location);
+  // A declaration may leave a stale replica as it is, so the members go first.
+  for (const bool is_member : {true, false}) {
+    for (const auto& replica : volume.status().replicas()) {
+      const pb::ReplicaLocation* location = FindReplica(volume, replica.replica_id());
+      if (location != nullptr && (replica.is_missing() || replica.is_rolled_back()) &&
+          IsInSync(volume.membership(), replica.replica_id()) == is_member &&
+          !ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()))
+        return DeclareReplicaLost(world, volume_id, *location);
+    }
   }
 }
 

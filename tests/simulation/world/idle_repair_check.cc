@@ -1,9 +1,40 @@
 #include "tests/simulation/world/idle_repair_check.h"
 
+#include <set>
+
 #include "base/coverage.h"
+#include "protocol/messages.h"
 #include "tests/simulation/world/trace.h"
 
 namespace sidewinder {
+namespace {
+
+std::set<SnapshotId> ListIntactSnapshots(World& world, const pb::ReplicaLocation& replica) {
+  std::set<SnapshotId> snapshot_ids;
+  const pb::ListReplicasReply listing = world.FindServer(replica.server()).ListReplicas();
+  for (const pb::StoredReplica& stored : listing.replicas()) {
+    for (const pb::SnapshotCopy& copy : stored.snapshots()) {
+      if (stored.replica_id() == replica.replica_id() && IsCompleteCopy(copy) && !copy.has_damage())
+        snapshot_ids.insert(copy.description().snapshot_id());
+    }
+  }
+  return snapshot_ids;
+}
+
+// True if `replica` has a snapshot of which no other replica has a copy without damage.
+bool MayHoldLastSnapshotCopy(World& world, const pb::VolumeRecord& volume,
+                             const pb::ReplicaLocation& replica) {
+  std::set<SnapshotId> intact_ids;
+  for (const pb::ReplicaLocation& peer : volume.layout().replicas()) {
+    if (peer.replica_id() != replica.replica_id()) intact_ids.merge(ListIntactSnapshots(world, peer));
+  }
+  return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
+    return std::ranges::count(snapshot.holder_ids(), static_cast<uint32_t>(replica.replica_id())) > 0 &&
+           !intact_ids.contains(snapshot.snapshot_id());
+  });
+}
+
+}  // namespace
 
 void CheckIdleRepair(World& world, VolumeId volume_id) {
   CountRareBranch("world.idle_repair_checked");
@@ -21,9 +52,20 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
   const auto is_repaired = [&] {
     return FindReplica(volume, replica.replica_id()) == nullptr && world.IsSettled(volume_id);
   };
-  if (!world.WaitUntil(is_repaired, world.config().control.rebuild_delay + 180s))
+  const auto get_snapshot_error = [&] {
+    SimulatedAttachment* owner = world.FindOwner(volume_id);
+    return owner == nullptr ? std::string() : owner->product().GetStatus().snapshot_error();
+  };
+  const auto is_kept_for_snapshot = [&] {
+    // A backfill fails while the failed disk may have a sector that no other copy can read.
+    const bool awaits_sector = world.corruption().HasCorruptDisk() && !get_snapshot_error().empty();
+    return !IsInSync(volume.membership(), replica.replica_id()) &&
+           volume.membership().in_sync_replica_ids_size() == GetReplicaCount(volume.layout()) &&
+           (awaits_sector || MayHoldLastSnapshotCopy(world, volume, replica));
+  };
+  if (!world.WaitUntil(is_repaired, world.config().control.rebuild_delay + 180s) && !is_kept_for_snapshot())
     world.ReportViolation("not healed: an idle volume stays on a failed disk: " +
-                          DescribeVolumeRecord(volume));
+                          DescribeVolumeRecord(volume) + get_snapshot_error());
   server.ClearDiskFaults(replica.disk_index());
   world.corruption().SetDeadDisk("");
 }

@@ -226,6 +226,21 @@ TEST_F(EjectionTest, HungWriteIsNotExcusedByTheWritesThatOvertakeIt) {
   EXPECT_LT(guest_.statistics().max_latency, 2s);
 }
 
+// An open bug. Two pauses count as a lack of CPU time, and the deadline grows by eight times that lag.
+TEST_F(EjectionTest, DISABLED_HungWriteAfterTwoPausesIsEjectedInTime) {
+  const Workload workload(world_.scheduler(), guest_,
+                          {.mean_interval = 1ms, .max_outstanding_count = 4000, .cold_fraction = 1});
+  for (int count = 0; count < 2; ++count) {
+    world_.RunFor(400ms);
+    server1_.SetPaused(true);
+    world_.RunFor(kHealthyPause);
+    server1_.SetPaused(false);
+  }
+  server1_.SetFault(HangFault{0.01});
+  world_.RunFor(6s);
+  EXPECT_LT(guest_.statistics().max_latency, 2s);
+}
+
 TEST_F(EjectionTest, IdleVolumeEjectsOnlyAfterTheUnavailableTimeout) {
   server1_.Crash();
   world_.RunFor(MirrorConfig{}.unavailable_timeout - 1s);

@@ -177,6 +177,19 @@ TEST_F(SnapshotScenario, CopyThatLacksRefusedWriteIsNotConfirmed) {
   ExpectCompleteCopies();
 }
 
+// The store retries a failed seal, and may apply it after the next owner has opened the replica.
+TEST_F(SnapshotScenario, SealThatIsAppliedAfterTheNextOpenIsDeleted) {
+  Write();
+  for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(FailFault{});
+  EXPECT_FALSE(FinishSnapshot(tracker_.StartSnapshot()).ok());
+  host0_.Crash();
+  world_.RunFor(1s);
+  for (SimulatedServer* server : {&server0_, &server1_}) server->ClearFaults();
+  host0_.Start();
+  world_.RunFor(5s);
+  ExpectCompleteCopies();
+}
+
 TEST_F(SnapshotScenario, RepeatedRequestReturnsTheSameSnapshot) {
   pb::CreateSnapshotRequest request;
   request.mutable_description()->set_request_id(99);

@@ -181,6 +181,26 @@ TEST_F(SnapshotControlScenario, OnlyCopyOnAReplacedReplicaIsBackfilledWhenItsSer
   ExpectSnapshots();
 }
 
+// An open bug. No repair step returns a kept replica to the layout, from which an owner reads snapshots.
+TEST_F(SnapshotControlScenario, DISABLED_OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServerReturns) {
+  EjectServer1();
+  ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
+  server1_.ClearFaults();
+  ASSERT_TRUE(world_.scheduler().RunUntil(
+      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
+  server0_.Crash();
+  Write();
+  world_.RunFor(world_.config().control.rebuild_delay + 60s);
+  DetachGuest();
+  world_.ReplaceDisk(server1_, 0, {});  // Its rebuild needs the slot of server0's replica.
+  server1_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return !GetVolume().removed_stale_replicas().empty(); }, 600s));
+  ASSERT_EQ(GetVolume().removed_stale_replicas(0).server(), "server0");
+  world_.RunFor(60s);
+  server0_.Start();
+  ExpectSnapshots();
+}
+
 TEST_F(SnapshotControlScenario, FailedCreationLeavesNothing) {
   for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(FreezeFault{});
   EXPECT_TRUE(absl::IsFailedPrecondition(TakeSnapshot("failed")));

@@ -1,0 +1,38 @@
+# The failing seeds before release 3.0.0
+
+**Found by** `sidewinder-simulate --seed 5200000000 --count 176000` and `--seed 5300000000 --count 24000 --snapshots`, on 02a17623 with the change of 789e4603.
+12 and 15 seeds failed. None read wrong data or destroyed a last copy. Seeds shift with other changes, so the tests below are scripted.
+
+| Seeds | Symptom | Cause | Outcome |
+| --- | --- | --- | --- |
+| 5300006952 | A snapshot has no copy in the layout | See below | Open |
+| 5300006142 | An unconfirmed snapshot stays for ever | See below | Fixed |
+| 5200011068, 5300003943, 5200095546 | A wait over 2 s | The server's lag was 260-360 ms, and a write's deadline grows by eight times that. In the first two it came from pauses, and the write hung. | Open, `DISABLED_HungWriteAfterTwoPausesIsEjectedInTime` |
+| 5200001829, 5300003528 | The same | Both disks were overloaded, and one recovered. The allowance for a shared queue, eight times 525-925 ms, stayed for 2 s more. | Open |
+| 5200019586, 5200124513 | The same | The survivor's peak write latency still held an earlier wait, of 7.8 and 1.8 s. A suspect must take three times as long. | Open |
+| 5200084607, 5200126715 | The same | The suspect reported a queue, which postponed the deadline beside idle peers. | Open |
+| 5200093275 | The same | One of two survivors crashed during an ejection. | Open |
+| 5300009750 | The same | Reads queued on the only in-sync disk during a burst. Not traced further. | Open |
+| 5200111075, 5200160075 | A false ejection | An attach dropped a server that had not answered its open in 1.05-1.15 s, after a congestion of the network. That fits the known issue of slow handshakes; the packets were not traced. | Open |
+| 5200166623 | A replica has more damage after the last mount | Its corrupt disk had several wrong sectors per block. Sector checksums from the log had located them, and the last mount had only the blocks' entries. The peer has the other sectors. | The documented limit that two wrong sectors damage their block. The check does not allow for it, and is unchanged. |
+| Ten with `--snapshots`, such as 5300000059 | An idle volume stays on a failed disk | That disk had the only copy of a snapshot, or possibly of a sector that the others cannot read. The volume had all its other replicas, and keeping this one is intended. | The check was wrong. It now accepts exactly that state, once its timeout has passed. |
+| 5200147096 | An attach waits | The simulated operator kept declaring a stale replica's server lost, and never the server that the attach named. | The operator now takes members first. |
+
+One planted bug had seemed caught only through the wrong check. A caught bug counts only if its seed passes without it.
+
+## A failed seal stayed as an unconfirmed snapshot
+
+The store retries a failed seal. If the next owner opened the replica before that retry, its list of snapshots was empty. A host whose list is empty never asks again, so nothing deleted
+the copy, and it held its space until the next open or mount. The reply to an open now also lists the copies that the store has yet to create, and the host deletes them.
+
+Deleting the copy when its seal fails would fail on the same disk. One more listing after each open would cost every volume a message, and miss a later retry.
+`SnapshotScenario.SealThatIsAppliedAfterTheNextOpenIsDeleted` failed before the fix.
+
+## The last copy of a snapshot stays outside the layout
+
+A rebuild that needs a slot [may remove](../../snapshot-records.md#replaced-replicas) an unreachable replica from the layout, although it has the only copy of a snapshot. The replica is kept. But an owner reads only
+the replicas of its layout, so after the server's return the snapshot gets no second copy, and a revert is refused.
+
+The fix is a repair step that returns such a replica to the layout as a retiring one. It was not built, because it needs more than that: the tombstones of deleted snapshots wait only for the replicas of the layout,
+so a replica that returned would bring those snapshots back.
+`SnapshotControlScenario.DISABLED_OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServerReturns` shows the bug.
