@@ -57,8 +57,7 @@ Every 2 s, all saturated disks of a machine lower their windows to a quarter for
 The fair queue has these further rules:
 
 - A volume's reads and writes take turns by their backlogs, at most 8 to 1. While a disk's reads take under 150 ms, it always accepts four of up to 64 KiB.
-- Write-back takes turns with the volumes, and forms no queue of its own while none of them waits.
-- A file system's syncs wait behind queued write-back. So while a disk file's durable writes take over 25 ms, and four times as long as write-back, write-back keeps one write at the device, unless the store is full.
+- Write-back has a window of its own (`WriteBackWindow`), and on a raw device it also takes turns with the volumes.
 - A background copy that a guest's write must follow goes first.
 
 ## Where the proposal was wrong
