@@ -68,5 +68,5 @@ It found that `volume create --from-volume` accepted an export volume. That clon
 ## Open
 
 - An export that starts with one replica is rebuilt like any volume, which copies the snapshot even for a short backup.
-- A restore of etcd takes the export's source from the host. If the host has lost it too, the volume is recovered without one, serves nothing, and is replaced by the next `snapshot export`.
+- A restore of etcd takes the export's source from the host. If the host has lost it too, the volume is recovered without one and serves nothing. The leader deletes it if it is detached. An attached one waits for `snapshot unexport` or the next `snapshot export`.
 - The simulator has no exports.

@@ -237,6 +237,7 @@ Each file covers one bug: its finder, symptom, cause, fix and test. [Known issue
 
 - [A running controller mixed two histories of etcd](etcd-restore/controller-mixes-histories.md)
 - [A creation just after an undeclared restore reused a lost name](etcd-restore/creation-reuses-lost-name.md)
+- [An export that a restore of etcd brought back kept its space for ever](etcd-restore/hidden-export-keeps-space.md)
 - [One dead disk kept a volume unverified for ever](etcd-restore/dead-disk-blocks-verification.md)
 - [`declare-restore` wrote despite an unknown format version](etcd-restore/declare-restore-ignores-format.md)
 - [A late etcd transaction brought a deleted volume back](etcd-restore/deleted-volume-returns-after-late-commit.md)

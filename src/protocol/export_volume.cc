@@ -22,6 +22,14 @@ uint64_t GetChangeBitsLength(ByteRange range) {
 
 }  // namespace
 
+bool HasExportVolumeHashes(std::string_view name) {
+  constexpr size_t kHashDigitCount = 16;
+  if (!IsExportVolumeName(name)) return false;
+  name.remove_prefix(std::strlen(kExportVolumePrefix));
+  return name.size() == 2 * kHashDigitCount + 1 && name[kHashDigitCount] == '.' &&
+         name.find_first_not_of("0123456789abcdef.") == std::string_view::npos;
+}
+
 std::string MakeExportVolumePrefix(std::string_view volume) {
   return fmt::format("{}{:016x}.", kExportVolumePrefix, HashExportName(volume));
 }

@@ -21,6 +21,8 @@ inline constexpr uint64_t kChangeUnitSize = 4 * kKiB;    // No store tracks smal
 inline constexpr uint64_t kChangePageLength = 8 * kGiB;  // The part of a snapshot that one call compares.
 
 inline bool IsExportVolumeName(std::string_view name) { return name.starts_with(kExportVolumePrefix); }
+// True for the results of MakeExportVolumeName. Before 3.0.0, a user's volume could have the prefix alone.
+bool HasExportVolumeHashes(std::string_view name);
 // Common to the exports of all snapshots of `volume`.
 std::string MakeExportVolumePrefix(std::string_view volume);
 std::string MakeExportVolumeName(std::string_view volume, std::string_view snapshot, std::string_view host);

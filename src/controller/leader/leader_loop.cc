@@ -9,6 +9,7 @@
 #include "controller/operations/move_operations.h"
 #include "controller/operations/repair_execution.h"
 #include "controller/operations/restore_operations.h"
+#include "controller/operations/snapshot_exports.h"
 #include "controller/operations/volume_cloning.h"
 #include "controller/operations/volume_operations.h"
 #include "policy/cluster_health.h"
@@ -100,6 +101,7 @@ Duration LeaderLoop::RunOnce() {
   StartMaintenanceExpiry(fleet.topology);
   if (is_presence_known) StartAutomaticMoves(fleet);
   StartReclamation(fleet.topology);
+  StartExportDeletions(fleet);
   StartLabelUpdates(fleet);
   StartScrubs(fleet);
   for (const SharedVolume& volume : ListOutdatedCatalogs(fleet, GetUnixMilliseconds())) {
@@ -178,6 +180,17 @@ void LeaderLoop::StartReclamation(const Topology& topology) {
   for (auto& [disk_id, tombstones] : tombstones_by_disk) {
     SubmitJob(jobs_, fmt::format("reclaim space on disk {:016x}", disk_id),
               std::bind_front(ReclaimReplicas, context_, std::move(tombstones)));
+  }
+}
+
+void LeaderLoop::StartExportDeletions(const FleetSnapshot& fleet) {
+  for (const SharedVolume& volume : fleet.volumes) {
+    if (!IsAbandonedExport(*volume) || !fleet.topology.IsVerified(*volume)) continue;
+    pb::admin::DeleteVolumeRequest request;
+    request.set_name(volume->layout().name());
+    request.set_volume_id(volume->layout().volume_id());
+    SubmitJob(snapshot_jobs_, "delete volume " + request.name(),
+              std::bind_front(DeleteVolume, context_, request));
   }
 }
 

@@ -47,6 +47,7 @@ class LeaderLoop {
   void StartMaintenanceExpiry(const Topology& topology);
   void StartAutomaticMoves(const FleetSnapshot& fleet);
   void StartReclamation(const Topology& topology);
+  void StartExportDeletions(const FleetSnapshot& fleet);
   void StartLabelUpdates(const FleetSnapshot& fleet);
   void StartScrubs(const FleetSnapshot& fleet);
   void RecordHealthChanges(const FleetSnapshot& fleet);

@@ -150,7 +150,9 @@ absl::Status RemoveExportVolume(const ControllerContext& context, const pb::Volu
   pb::admin::DetachVolumeRequest detach;
   detach.set_name(layout.name());
   detach.set_force(true);
-  SW_RETURN_IF_ERROR(DetachVolume(context, detach).status());
+  // The leader may have deleted an abandoned export meanwhile.
+  if (const absl::Status status = DetachVolume(context, detach).status(); !status.ok())
+    return absl::IsNotFound(status) ? absl::OkStatus() : status;
   pb::admin::DeleteVolumeRequest deletion;
   deletion.set_name(layout.name());
   deletion.set_volume_id(layout.volume_id());
@@ -239,6 +241,11 @@ absl::Status UnexportSnapshot(const ControllerContext& context, const SnapshotEx
                                        .detail = request.snapshot(),
                                        .actor = context.actor}));
   return absl::OkStatus();
+}
+
+bool IsAbandonedExport(const pb::VolumeRecord& volume) {
+  const pb::VolumeLayout& layout = volume.layout();
+  return !layout.has_export_source() && HasExportVolumeHashes(layout.name()) && GetGuestHost(volume).empty();
 }
 
 void DescribeExports(const ControllerContext& context, pb::admin::Snapshot& snapshot) {

@@ -11,6 +11,10 @@ absl::StatusOr<pb::admin::SnapshotExport> ExportSnapshot(const ControllerContext
 absl::Status UnexportSnapshot(const ControllerContext& context,
                               const pb::admin::SnapshotExportRequest& request);
 
+// True for a detached export volume that a restore of etcd has recovered from its labels, which lack the
+// source. It can never serve again, and no snapshot lists it.
+bool IsAbandonedExport(const pb::VolumeRecord& volume);
+
 // Sets `snapshot.exports`.
 void DescribeExports(const ControllerContext& context, pb::admin::Snapshot& snapshot);
 // FailedPrecondition if an export has `snapshot` as its source or base. An empty one means any of `volume`.

@@ -9,7 +9,7 @@ import nbd
 import pytest
 
 from control_helpers import list_replica_servers, wait_for_control_plane
-from harness import CommandError, connect_nbd
+from harness import CommandError, connect_nbd, wait_until
 from restore_helpers import restore_etcd, save_snapshot, wait_for_recovery
 
 MIB = 1 << 20
@@ -151,6 +151,24 @@ def test_export_survives_a_restore_of_etcd(cluster):
     source.check_export(export)
     assert source.export() == export
     source.check_export(source.export("host0"))  # It replaces the one whose source is lost.
+
+
+def test_export_whose_source_a_restore_of_etcd_loses_is_deleted(cluster):
+    """It would be hidden, and keep the space of its snapshot for ever."""
+    cluster.create_volume("vol0", "1M")
+    cluster.run("snapshot", "create", "first", "vol0", "--wait")
+    save_snapshot(cluster)
+    kept_name, lost_name = (
+        cluster.run_json("snapshot", "export", "vol0@first", "--host", host)["export_volume"]
+        for host in ("host0", "host1"))
+    cluster.run("volume", "detach", lost_name)  # The first step of `snapshot unexport`.
+    restore_etcd(cluster)
+    wait_for_recovery(cluster)
+
+    def list_export_volumes():
+        return [row["name"] for row in cluster.run_json("volume", "list", "--prefix", "snapshot-export.")]
+
+    wait_until(lambda: list_export_volumes() == [kept_name], "only the attached export is left", timeout=30)
 
 
 def test_refusals_change_nothing(cluster):

@@ -19,9 +19,10 @@ def test_promises_hold_under_faults(tmp_path, scenarios):
 
 
 def test_promises_hold_for_quorum_volumes(tmp_path):
+    """This seed cuts off a paused owner in both directions, so it gets reads after its successor's writes."""
     record_directory = tmp_path / "record"
     record_local_run(SIDEWINDER_EXECUTABLE, record_directory, ["quorum_mass_takeover"], pass_count=1,
-                     volume_count=3, iops=80, seed=1, volume_size="4M", replica_counts=(2, 3),
+                     volume_count=3, iops=80, seed=4, volume_size="4M", replica_counts=(2, 3),
                      fencing_modes=("quorum",))
     violations, statistics = audit_record(record_directory)
     assert not violations, f"the record and the logs are in {record_directory}"
