@@ -100,3 +100,35 @@ But even its maximum of 416 KiB carries that volume only up to 85 ms, and machin
 
 On the cluster, two busy loops per host machine did not slow its tunnel: the product, the variant and no window at all stayed under 1.7 s. The window is unchanged.
 The customer's round trips are under 1 ms, where even the minimum allows 64 MB/s.
+
+## With the window for write-back
+
+Twelve runs on one set of 25 machines with 6 cores, in this order. The hypervisor withheld 2.7-3.9 cores from the worst server and from the worst host machine of every run.
+No report had a wrong read or an error. In runs 5 and 6, one host machine had not finished its read-back when the script stopped it, so its latencies and its check are missing.
+
+| Run | Program | Median host machine's p99 before the freeze, ms | Longest wait; of quiet volumes, s | Ejections without a fault | Volumes not healed 33 s after the thaw |
+| --- | --- | --- | --- | --- | --- |
+| 1 | [The window](write-back-window.md) alone | 233 | 1.1; 0.7 | 0 | 0 |
+| 2 | bb4060c | 141 | 1.6; 0.7 | 0 | 0 |
+| 3 | The window, lifted while a guest waits | 138 | 4.0; 1.2 | 0 | 1 |
+| 4 | The window alone | 208 | 5.9; 1.3 | 0 | 0 |
+| 5 | bb4060c | 547 | 13.6; 1.8 | 21 | 3 |
+| 6 | The window alone | 204 | 34.2; 5.6 | 26 | 1 |
+| 7 | 4fcaf0b2 | 512 | 17.1; 1.8 | 6 | 0 |
+| 8 | bb4060c | 1,879 | 57.5; 2.0 | 10 | 1 |
+| 9 | 4fcaf0b2 | 159 | 44.9; 2.2 | 2 | 1 |
+| 10 | Without a send window | 898 | 15.4; 15.2 | 106 | 3 |
+| 11 | 4fcaf0b2, comparing capacities while any disk has a backlog | 122 | 28.0; 1.3 | 0 | 1 |
+| 12 | Without a send window | 231 | 5.0; 5.0 | 206 | 0 |
+
+The p99 no longer separates the versions: 122-512 ms against 141-1,879. The servers' mean write latency in their worst second was at most 16 ms, against 9 for bb4060c.
+In run 3 it reached 19 ms, and two host machines that had kept their CPU time waited over 3 s, so that variant was dropped.
+
+Every wait over 3 s in runs 4, 6, 7, 9 and 11 was on a host machine that lost at least 2.3 cores in that step. Machines that lost under 2 waited up to 2.9 s.
+On the starved machines the waits fall with a volume's rate, and often only the two busiest of 240 exceed 2 s. Those machines still had 0.6-1.6 idle cores, so their waits count as misses.
+
+**The send window causes those waits.** Without it, host machines that lost 3.4-3.6 cores waited at most 4 s outside the freeze, and under 1.3 s in run 12. But both runs had many more ejections:
+82 of run 10 on one server, mostly for its capacity, which left volumes without a working replica in the freeze, and 201 of run 12 on one server for no disk progress.
+Two runs cannot tell whether the missing window caused these. It stays, since it protects quiet volumes on a congested link. A better one must tell a queue that its own bytes form from a delay that they do not change.
+
+The 113 machines were not used, for the same reason as before.

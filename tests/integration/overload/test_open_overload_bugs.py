@@ -7,6 +7,8 @@ from case_helpers import known_bug, run_disabled_test
 OPEN_BUGS = [
     ("overload_test", "LossyLinkTest.DISABLED_LossOnBothPaths",
      "15% packet loss on both paths causes waits of over 2 s"),
+    ("overload_test", "DelayedLinkTest.DISABLED_BusyVolumeAtARoundTripOf150Ms",
+     "the send window limits a busy volume on a path with a long round trip"),
     ("overload_test", "ForeignQueueTest.DISABLED_HungWriteBesideASurvivorOfOverOneSecond",
      "a hung write waits twice the latency of a survivor that takes over 1 s"),
     ("overload_test", "SaturationTest.DISABLED_WorkUnderRisingLoadOnTwoDisks",
