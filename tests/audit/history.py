@@ -14,6 +14,8 @@ RESIDUAL_SECONDS = {"very_slow": 3, "packet_loss": 1, "remove": 3}
 # A control plane that returns grants nothing until etcd has a leader (2 s), the controller has waited for
 # evidence of a restore (2 s), and the host has sent its next heartbeat (1 s).
 CONTROL_STARTUP_SECONDS = 5
+# Of an attach that has dropped a replica which etcd, and so the sample, still lists as in sync.
+ATTACH_RECORD_WAIT_REASON = "waiting for etcd to store the membership record"
 
 
 def is_control_node(name):
@@ -106,7 +108,9 @@ class VolumeHistory:
         is_survivor_stored = (len(servers) == 1 and samples[0].state != "stalled" and host
                               not in self.list_impaired_nodes(host, samples[0].start, time))
         needs_peer = may_be_quorum and (lacks_control_plane or is_unverified) and not is_survivor_stored
-        return set() if needs_peer and len(healthy) < 2 else healthy
+        has_peer = len(healthy) >= 2 and all(sample.wait_reason != ATTACH_RECORD_WAIT_REASON
+                                             for sample in samples)
+        return set() if needs_peer and not has_peer else healthy
 
     def get_stall_seconds(self, host, start, end):
         """Returns for how long the client on `host` was not scheduled between `start` and `end`."""

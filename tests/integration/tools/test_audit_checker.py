@@ -9,6 +9,7 @@ import pytest
 
 from audit.checker import audit_record
 from audit.client import CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, decode_sector, encode_sector
+from audit.history import ATTACH_RECORD_WAIT_REASON
 from audit.linearizability import check_linearizability
 from audit.record import RecordWriter
 
@@ -33,7 +34,7 @@ class ExampleRecord:
         self.add_fault("power-loss", "host0", 0, 0.1)
         self.volumes = [
             dict(name="vol0", host="host0", state="healthy", generation=1, start=time, end=time + 0.01,
-                 fencing="all", effective_fencing="all",
+                 fencing="all", effective_fencing="all", wait_reason="",
                  ejection_count=int(time >= 11),
                  replicas=[dict(replica_id=index, server=f"server{index}", state="in_sync", retiring=False,
                                 rolled_back=False) for index in range(2)]) for time in range(40)]
@@ -162,6 +163,18 @@ def test_quorum_volume_needs_the_control_plane_only_to_start_relying_on_one_repl
     record.add_request("read", wait_start, 2, duration=3)
     record.volumes = [dict(sample, fencing=fencing, effective_fencing=fencing) for sample in record.volumes
                       if not outage_start < sample["start"] < 15.5]
+    assert record.list_violated_promises(tmp_path) == ([] if is_allowed else ["wait_limit"])
+
+
+@pytest.mark.parametrize("wait_reason, outage_end, is_allowed", [
+    (ATTACH_RECORD_WAIT_REASON, 34, True), (ATTACH_RECORD_WAIT_REASON, 29, False), ("", 34, False)])
+def test_quorum_attach_that_has_dropped_a_returning_replica_waits_only_for_the_control_plane(
+        tmp_path, wait_reason, outage_end, is_allowed):
+    record = ExampleRecord()
+    record.add_fault("not_running", "controller0", 28, outage_end)
+    record.add_request("read", 34.5, ZERO_VALUE, duration=3)
+    for sample in record.volumes[34:38]:
+        sample.update(state="stalled", fencing="quorum", wait_reason=wait_reason)
     assert record.list_violated_promises(tmp_path) == ([] if is_allowed else ["wait_limit"])
 
 
