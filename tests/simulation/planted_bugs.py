@@ -5,6 +5,7 @@ import argparse
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 from variant_builder import REPOSITORY_ROOT, Substitution, VariantBuilder, open_variant_builder
 
@@ -236,20 +237,34 @@ PLANTED_BUGS = {
 }
 
 
-def find_failure(builder: VariantBuilder, bug: Substitution, seed_count: int, job_count: int) -> str | None:
-    """Returns the first failing seed or, if there is none, the first failing scripted scenario."""
-    seed_options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
-    if "snapshot" in bug.path:
-        seed_options.append("--snapshots")
-    runs = [("sidewinder-simulate", seed_options), ("mirror_test", []), ("policy_test", [])]
-    if "layer" in bug.path:
-        runs = [("store_test", ["--gtest_filter=*LayerCrash*"])]
-    for target, options in runs:
-        command = [builder.build_variant(target, [bug]), *options]
-        for line in subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines():
-            if "FAILED" in line:
-                return line
+def find_failed_line(*command: str | Path) -> str | None:
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+    return next((line for line in output.splitlines() if "FAILED" in line), None)
+
+
+def find_failed_seed(simulator: Path, original_simulator: Path, options: list[str], seed_count: int,
+                     job_count: int) -> str | None:
+    """Returns the report of a seed that fails in `simulator`, and passes in `original_simulator`."""
+    first_seed = 1
+    while line := find_failed_line(simulator, f"--seed={first_seed}", f"--threads={job_count}", *options,
+                                   f"--count={seed_count + 1 - first_seed}", "--max-failures=1"):
+        seed = int(line.split()[1].removeprefix("seed="))
+        if find_failed_line(original_simulator, f"--seed={seed}", *options) is None:
+            return line
+        first_seed = seed + 1
     return None
+
+
+def find_failure(builder: VariantBuilder, original_simulator: Path, bug: Substitution, seed_count: int,
+                 job_count: int) -> str | None:
+    """Returns the first failing seed or, if there is none, the first failing scripted scenario."""
+    if "layer" in bug.path:
+        return find_failed_line(builder.build_variant("store_test", [bug]), "--gtest_filter=*LayerCrash*")
+    options = ["--snapshots"] if "snapshot" in bug.path else []
+    simulator = builder.build_variant("sidewinder-simulate", [bug])
+    return (find_failed_seed(simulator, original_simulator, options, seed_count, job_count) or
+            find_failed_line(builder.build_variant("mirror_test", [bug])) or
+            find_failed_line(builder.build_variant("policy_test", [bug])))
 
 
 def main() -> int:
@@ -265,8 +280,11 @@ def main() -> int:
         return 0
     missed_count = 0
     with open_variant_builder(arguments.jobs) as builder:
+        simulator = builder.build_variant("sidewinder-simulate", [])
+        original_simulator = simulator.rename(simulator.with_name("original-simulator"))
         for name in arguments.bug or PLANTED_BUGS:
-            failure = find_failure(builder, PLANTED_BUGS[name], arguments.seeds, arguments.jobs)
+            failure = find_failure(builder, original_simulator, PLANTED_BUGS[name], arguments.seeds,
+                                   arguments.jobs)
             missed_count += failure is None
             print(f"caught {name}: {failure}" if failure else f"MISSED {name}", flush=True)
     return 1 if missed_count else 0
