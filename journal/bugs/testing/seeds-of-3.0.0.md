@@ -15,10 +15,18 @@
 | 5300009750 | The same | Reads queued on the only in-sync disk during a burst. Not traced further. | Open |
 | 5200111075, 5200160075 | A false ejection | An attach dropped a server that had not answered its open in 1.05-1.15 s, after a congestion of the network. That fits the known issue of slow handshakes; the packets were not traced. | Open |
 | 5200166623 | A replica has more damage after the last mount | Its corrupt disk had several wrong sectors per block. Sector checksums from the log had located them, and the last mount had only the blocks' entries. The peer has the other sectors. | The documented limit that two wrong sectors damage their block. The check does not allow for it, and is unchanged. |
-| Ten with `--snapshots`, such as 5300000059 | An idle volume stays on a failed disk | That disk had the only copy of a snapshot, or possibly of a sector that the others cannot read. The volume had all its other replicas, and keeping this one is intended. | The check was wrong. It now accepts exactly that state, once its timeout has passed. |
+| Ten with `--snapshots`, such as 5300000059 | An idle volume stays on a failed disk | That disk had the only copy of a snapshot, or possibly of a sector that the others cannot read. The volume had all its other replicas, and keeping this one is intended. | The check was wrong. After its timeout it now accepts a kept replica that has the last intact copy, or beside which a backfill fails in a run with a corrupt disk. |
 | 5200147096 | An attach waits | The simulated operator kept declaring a stale replica's server lost, and never the server that the attach named. | The operator now takes members first. |
 
-One planted bug had seemed caught only through the wrong check. A caught bug counts only if its seed passes without it.
+A second run at b9f5d949 took 40,000 seeds from 5210000000, and 24,000 from 5310000000 with `--snapshots`. 4 and 9 failed.
+
+| Seeds | Symptom | Cause |
+| --- | --- | --- |
+| Nine | A wait over 2 s | Eight show one of the allowances above; 5310019029 is not diagnosed. The first run's rates predict about five, which does not prove a regression. |
+| 5310015006, 5310017090 | Background traffic of 20.1% and 20.2% | A merge was running on a disk of 8 MiB/s. Not diagnosed. The first run had none, and 4fcaf0b2 changed write-back in between. |
+| 5310003575, 5310004553 | An idle volume stays on a failed disk | Intended too: that disk could not be listed while two snapshots had no known holder, or a peer's copies were damaged. The check still reports these. |
+
+All 60 planted bugs were caught. One had twice seemed caught by a seed that fails without it too, so `planted_bugs.py` now skips such seeds, and the next one exposes that bug.
 
 ## A failed seal stayed as an unconfirmed snapshot
 
