@@ -75,7 +75,7 @@ class Round:
 
     def _time_tool(self, row: str, *command: object) -> None:
         with self._record_duration(f"{row}, NBD"):
-            subprocess.run(list(map(str, command)), stdout=subprocess.DEVNULL, check=True, timeout=600)
+            subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=True, timeout=600)
 
     def _get_uri(self, volume: str) -> str:
         return str(self._cluster.get_volume(volume)["nbd_uri"])

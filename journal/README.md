@@ -50,6 +50,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Snapshots of several volumes](snapshot-groups.md)
 - [Auditing the contents of snapshots](snapshot-audit.md)
 - [Spreading clones](clone-spreading.md)
+- [Timing each operation through each interface](interface-timing.md)
 - [Granularity of the write intent](intent-granularity.md)
 - [Metering background traffic](background-limit.md)
 - [Resync admission and the resync storm](resync-admission.md)

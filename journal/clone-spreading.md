@@ -43,6 +43,10 @@ Clones do not move while copies run. They would take the copies' bandwidth, and 
 On real processes, 63 clones under verified writes went through killed leaders and servers, freezes, moves of the source and restores of etcd while they spread. In five seeds,
 every clone and snapshot had the right contents, every scrub was clean, and no write took over 0.7 s.
 
+`bench/clone_spreading.py` later ran a full image of 2 GiB once, on 12 servers with one disk each in memory, and on four busy cores. Twice the mean was reached after 93 s. The fullest disk ended with 50 replicas against a mean of 33.3,
+and with 101% of the image's space. Two Linux guests wrote through their clones' moves, and two more started on moved or newly placed clones. With one of the source's servers killed, all four verified every file with the image's own `md5sum`.
+The guests load their kernel directly, and mount the clone.
+
 ## Beyond the overcommit limit
 
 A clone may pass the limit of its disk if the cluster has room for it, counting the replicas that already wait for a move. The leader then moves it, to a disk with the snapshot if one has room.

@@ -55,6 +55,7 @@ The servers' read counters during `qemu-img convert -B`, for a volume of 50 GiB 
 | 200 scattered writes of 64 KiB | Either | 1.5 | 1.1 |
 
 The target is 4. The worst case misses it: units of 16 KiB give 3.9, and the bitmap adds 1.6 MiB. Finer changes would need the block markers of each unit, which are on the disk.
+A later run read 4.16 times the changes for those writes, and on the same disks 1.34 times for scattered writes of 16 KiB, and 1.15 for 64 KiB. [The speed of backups](interface-timing.md) has its own page.
 
 `snapshot export --since` takes 0.1 s for that volume, and 1.1 s for an empty one of 2 TiB. Just after a freeze it took 4.2 s, the timeout for creating a replica. It now gives up a server after 1.5 s if another has answered, and takes 1.6 s.
 

@@ -68,6 +68,7 @@ A large read first fetched each layer from its first needed block to its last. I
 | **The same with 5% changes, at depth 1** | 4,426 | 3,896 | **-12%** |
 
 The goal was a loss under 10%, and misaligned writes miss it. Their two ends often lie in different layers, so completing them takes 1.8 reads instead of one.
+That is the whole loss. A later run had 10,509 writes per second of 1.99 operations each, and with snapshots 7,408 of 2.82: the disk's 20,900 operations per second in both.
 Leaving such blocks incomplete would need markers per sector, which block checksums exclude.
 
 Where the CPU is the limit, the loss is larger. These are three alternating runs of `sidewinder-store-benchmark load` on tmpfs, with its skewed traffic, on a heavily loaded machine.
