@@ -246,3 +246,64 @@ Seeds 3101 to 3105 precede the servers' new fair queue. The highest background s
 
 Two mistakes were the driver's. Seed 3102 was stopped without a check: three replicas on three servers cannot heal after a declaration of loss, so a cluster now has one spare server.
 And the first `domain_outage` recorded an attach for every volume, which excused the waits of the surviving host. Seeds 3109 and 3110 record it only for the lost host's volumes.
+
+## Release 3.0.0
+
+An independent tester listed the promises of the brief and the manuals. The [audit's table](../tests/audit/README.md#promises) names the scenarios of each. Three had no check of the record: exports, groups, and the
+10 s of a quorum takeover, for which only the command's exit status counted.
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| A saved write is on every in-sync replica, survives crashes and power loss, and later reads return it | `saved_writes`, `linearizability` | held |
+| No wait over 2 s beside a healthy replica | `wait_limit` | held, at most 1.94 s; one report was the checker's, see below |
+| The last in-sync replica stays, and a stall fails no request | `last_copy`, `errors` | held |
+| A slow replica is not ejected | `false_ejection`, `reopen_ejection` | held |
+| A stale, old or empty replica serves nothing, and damage is not returned | `stale_copy`, `linearizability` | held |
+| Background traffic stays within 20% | `background_limit` | held, at most 17.9% (a lower bound from samples) |
+| Three replicas, changes of the count, and lost or cut-off racks lose nothing | all, with `--replicas 2 3 --racks 4` | held |
+| A quorum takeover serves within 10 s, and the old host returns no old data | `takeover_limit` (new), `linearizability` | held |
+| Suspensions, rebuilds and automatic moves lose nothing and end | `linearizability`, `convergence` | held; moves off hot disks and of many clones have no scenario |
+| A snapshot is a prefix of the writes, and clones and reverts have its contents | `snapshots` | held |
+| A group is one instant, and all or nothing | `snapshots` (new) | held |
+| An export has its snapshot's contents, and lists every change | `snapshots` (new) | held |
+| Deletions return all space | the operators' last step | **violated** by [an export after a restore of etcd](bugs/etcd-restore/hidden-export-keeps-space.md); fixed |
+| Guests run through the upgrade from 2.0.1 | `--upgrade-from`, `bench/rolling_upgrade.py --guests` | no error or wrong data; one wait of 3.1 s, see below |
+| The conversion to format 5 survives crashes | verified load, then a read of each replica alone and a scrub | held: 50 kills and power losses during two conversions, 62,897 requests (script not kept) |
+
+All runs were on tmpfs, with up to four clusters on four saturated cores.
+
+| Seeds | Commits | Scenarios | Requests | Reports |
+| --- | --- | --- | --- | --- |
+| 4101–4104 | 7855c914 to 86d84028 | All 77; some twice or more | 1,862,089 | Space not returned, twice |
+| 4105 | 6b888e94 | All 77 | 1,296,999 | One wait |
+| 4106 | 173d5e1f | Crashes, racks and quorum mode, snapshots | 530,089 | none |
+
+| Report | Cause | Change |
+| --- | --- | --- |
+| A disk kept layers (4102) | A clone was deleted while one server was frozen, and etcd was then restored. A scripted repeat showed `REPLICAS_ORPHANED`, as documented. | After an old copy of etcd or of a disk, the operators run `server delete-orphans`. The space must still return. |
+| Two disks kept layers (4103) | Such orphans, it seems, and the hidden export. | The product's fix |
+| A quorum volume waited 2.8 s (4105) | Its restarted host had dropped a replica, and served 3.5 s after the control plane's return, where 5 s are allowed. That replica's server had returned, and a stalled attach shows etcd's set. | The checker goes by the attach's `wait_reason`. The same record then passed. |
+
+**Planted bugs.** Real daemons that cut a group's volumes 100 ms apart gave 1,221 violations. Daemons that confirm no read gave 104 to 306 in `quorum_mass_takeover` with three of five seeds. The other two drew a one-way partition,
+and showed nothing. The CI test first had one of those, and now has seed 4. Omitted changes and partial groups were planted only in records.
+
+**The upgrade.** Five runs checked 209,936 requests beside two QEMU guests. On idle or lightly shared cores, the guests waited 1.0–1.2 s, at their host's restart. Beside three audits on the same four cores, they waited 1.1–1.7 s, and once
+3.1 s on vhost-user. That wait was not traced. In that run the host's restart cost the load generator 1.4 s, and QEMU retries once per second.
+
+**Unscrubbed data of format 1.** Fourteen host crashes followed 3,500 to 44,000 scattered writes, with power losses, freezes and a peer that was up to 7 s late (273,939 requests, script not kept). All 32 intact copies of flipped sectors survived,
+and the first write waited at most 1.26 s. A read that a guest sent over 1 s before the peer's return got the flipped sector, which is the documented limit.
+
+**Uncertain status.** With one of two controllers killed and two servers paused, `status` left "ok" within 2.4 s and the page within 3.2 s, where both take up to 2.9 s with all controllers running. Both then said that they were uncertain until the servers counted as down, at 10 s.
+A resumed controller showed no old state as current. The page of a paused controller turns "unknown" after 5 s, and a restart caused no "unknown".
+
+### Checks that had changed without a review
+
+| Change | Verdict |
+| --- | --- |
+| The 2 s rule excused any quorum volume with one healthy replica while the control plane was down | Wider than the manual, and untested. It no longer excuses a volume that already relied on that replica; `degraded_control_outage` is the scenario. |
+| The evacuation test waits for Nova's record | As strict. It follows all checks of data. |
+| `known_bug` on the scattered writes in format 1 | It excused a wrong read. The bug is fixed, and the mark is gone. |
+| `known_bug` on the misaligned writes | It excused any wait, where the bug is 2.1 s, and the test never counted a write that did not complete. |
+| A restarted quorum owner now waits for its peer after a restore of etcd, where the witness test wrote | A narrower promise, which the manual states. A takeover may have skipped the survivor. |
+| The merge test of the store mounts again before it slows the disk | The same limit. The added wait after a step in latency is bounded by `JournalBatchingTest`. |
+| The other removed lines of fa069f6b..02a17623 in tests and bench | Moved, renamed or stricter |
