@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kReleaseInterval = 2ms;
 constexpr Duration kWaitingPeakLifetime = 1s;
+// Per replica. Each is retried for as long as the disk fails, and each open of the replica requests another.
+constexpr size_t kMaxRetriedMetadataCount = 16;
 
 // Only the latest write of each byte is visible here, which is why a write inherits its predecessors'
 // failure.
@@ -365,6 +367,11 @@ size_t JournaledStore::CountOutstandingWrites() const {
 }
 
 bool JournaledStore::EnsureSpace(const Request& request) {
+  if (IsFailingWrites()) {
+    const auto handle = handles_.find(request.replica_id);
+    if (handle != handles_.end() && handle->second.metadata_mutation_count >= kMaxRetriedMetadataCount)
+      return false;
+  }
   // Admitting it would make its range unreadable for as long as the disk fails.
   if (request.IsData() && IsFailingWrites()) return false;
   const bool has_space = request.IsData() ? checkpoints_.HasSpaceForData() && !state_->cache.IsFull()

@@ -28,6 +28,7 @@ struct ReplicaHandle {
   bool is_deleting = false;
   WriteOrder<Mutation> order;
   size_t failed_mutation_count = 0;     // Not applied yet.
+  size_t metadata_mutation_count = 0;   // Those that overlap kMetadataRange, and are not applied yet.
   uint64_t last_admitted_sequence = 0;  // The highest host sequence in this mount.
   LargeWriteStream large_writes;
 };

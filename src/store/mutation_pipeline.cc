@@ -35,6 +35,7 @@ void MutationPipeline::SubmitMutation(Mutation new_mutation) {
   Mutation& mutation = mutations_.emplace_back(std::move(new_mutation));
   mutation.position = std::prev(mutations_.end());
   mutation.earlier_attempt_count = state_.disk.GetAttemptCount();
+  if (mutation.range.Overlaps(kMetadataRange)) ++mutation.handle->metadata_mutation_count;
   mutation.handle->order.AddWrite(mutation.range, &mutation, [&](Mutation& predecessor) {
     predecessor.successors.push_back(&mutation);
     ++mutation.predecessor_count;
@@ -151,6 +152,7 @@ void MutationPipeline::ApplyMutation(Mutation& mutation) {
     }
   }
   if (!mutation.callback) --mutation.handle->failed_mutation_count;
+  if (mutation.range.Overlaps(kMetadataRange)) --mutation.handle->metadata_mutation_count;
   on_applied_(mutation);
   StatusCallback callback = std::move(mutation.callback);
   mutations_.erase(mutation.position);

@@ -209,7 +209,9 @@ void ReplicaReader::PlanPart(Read& read, ByteRange range, ExtentIndex extent, co
     RemoveInheritedSectors(extent, sectors);
   unassigned_sectors.Intersect(read.unresolved_sectors);
   unassigned_sectors.Remove(sectors);
-  const uint64_t max_gap = layer.parent == nullptr ? kMaxTransferSize : kMaxLayerGapSize;
+  uint64_t max_gap = layer.parent == nullptr ? kMaxTransferSize : kMaxLayerGapSize;
+  // A merge step reserves background budget for its valid units only, not for the gaps between them.
+  if (read.mode == ReadMode::kUnmerged) max_gap = kBlockSize;
   const size_t first_index = read.parts.size();
   sectors.ForEachRun([&](ByteRange run) {
     if (read.parts.size() == first_index || run.offset - read.parts.back().range.end() > max_gap)

@@ -181,7 +181,7 @@ class Store {
   // it. Becomes false only in the completion of a disk operation.
   virtual bool HasWaitingWrite() const = 0;
   // True while the disk's latest write has failed. New writes then wait for its next attempt, and are refused
-  // if that fails too.
+  // if that fails too. So are the metadata updates of a replica that has 16 unapplied ones.
   virtual bool IsFailingWrites() const = 0;
 
   // Sends one small operation on a reserved area straight to the disk. Probes do not wait for each other.

@@ -23,7 +23,7 @@ A second run at b9f5d949 took 40,000 seeds from 5210000000, and 24,000 from 5310
 | Seeds | Symptom | Cause |
 | --- | --- | --- |
 | Nine | A wait over 2 s | Eight show one of the allowances above; 5310019029 is not diagnosed. The first run's rates predict about five, which does not prove a regression. |
-| 5310015006, 5310017090 | Background traffic of 20.1% and 20.2% | A merge was running on a disk of 8 MiB/s. Not diagnosed. The first run had none, and 4fcaf0b2 changed write-back in between. |
+| 5310015006, 5310017090 | Background traffic of 20.1% and 20.2% | A merge on a disk of 8 MiB/s read more than it had reserved. Fixed; see below. |
 | 5310003575, 5310004553 | An idle volume stays on a failed disk | Intended too: that disk could not be listed while two snapshots had no known holder, or a peer's copies were damaged. The check still reports these. |
 
 All 60 planted bugs were caught. One had twice seemed caught by a seed that fails without it too, so `planted_bugs.py` now skips such seeds, and the next one exposes that bug.
@@ -44,3 +44,23 @@ the replicas of its layout, so after the server's return the snapshot gets no se
 The fix is a repair step that returns such a replica to the layout as a retiring one. It was not built, because it needs more than that: the tombstones of deleted snapshots wait only for the replicas of the layout,
 so a replica that returned would bring those snapshots back.
 `SnapshotControlScenario.DISABLED_OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServerReturns` shows the bug.
+
+## A merge read the gaps between its blocks
+
+The first run had no such seed, and 4fcaf0b2 held write-back in a window in between. So the first guess was that metered operations reached the disk late and together. That was wrong:
+write-back has the class `kMetadata`, which the check does not count, and a trace showed each step's reads starting at its reservation.
+
+A step's cost is twice the valid bytes in up to 256 KiB of the deleted layer. But the reader joined runs across gaps, of any size in a root layer and up to 64 KiB in others.
+In 5310017090 the last step had a cost of 40,960 bytes, reserved 185,034 with the allowance for layers, and read 225,280. The limiter charged the excess only at the release, when the second's limit was already exceeded.
+
+A merge now joins runs only across one block. A step then reads at most about twice its valid bytes from each of its two layers, which its reservation covers. It takes more read operations, but each run
+still costs at least `kMinDiskCost`. Charging the whole span was the alternative, and was not built: a step with two blocks would cost up to 264 KiB instead of 16 KiB.
+`SparseMergeTest.MergeStaysWithinTheBackgroundLimit` moved 1,753,088 bytes in a second before the fix, at a limit of 1,677,721. With its blocks 252 KiB apart it passed even then, because only six steps fit a second.
+
+## Each open of a replica on a failed disk added a retry
+
+An open stores the fence, and the store retries each failed mutation until the disk works. Only the journal's space bounded them, and each failed attempt walks all of its successors, so 5300000059 became slower the longer it ran.
+In `StoreTest.MetadataUpdatesOnAFailedDiskLeaveBoundedRetries`, 1,000 failed updates caused 1,003 disk operations after the recovery.
+
+While the disk fails writes, a replica with 16 unapplied metadata mutations now gets no further one. The request waits for the next attempt and is refused if that fails, as a write does. A full journal already had that effect.
+A limit of one was not chosen, so that a short fault still ends with the last update applied.

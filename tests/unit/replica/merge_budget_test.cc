@@ -7,6 +7,24 @@
 namespace sidewinder {
 namespace {
 
+// Checks the device's background bytes in each second, and returns how long the merge took.
+Duration RunMergeWithinLimit(TestServer& server, uint64_t snapshot_size, uint64_t background_limit) {
+  const auto count_device_bytes = [&] {
+    return server.fault_disk(0).GetByteCount(TrafficClass::kBackground);
+  };
+  const auto get_allocated_bytes = [&] { return server.service().GetReport().allocated_bytes(); };
+  SlidingWindow window;
+  uint64_t byte_count = count_device_bytes();
+  Duration elapsed{};
+  for (; elapsed < 60s && get_allocated_bytes() >= 2 * snapshot_size && !testing::Test::HasFailure();
+       elapsed += 10ms) {
+    server.scheduler.RunFor(10ms);
+    const uint64_t previous_count = std::exchange(byte_count, count_device_bytes());
+    EXPECT_LE(window.AddBytes(server.scheduler.GetTime(), byte_count - previous_count), background_limit);
+  }
+  return elapsed;
+}
+
 // The server mounts a disk with a deleted snapshot, most of which its merge must copy.
 class MergeBudgetTest : public testing::Test {
  protected:
@@ -29,22 +47,7 @@ class MergeBudgetTest : public testing::Test {
     ASSERT_TRUE(server_.StartProcess().ok());
   }
 
-  // Checks the device's background bytes in each second, and returns how long the merge took.
-  Duration RunMerge() {
-    const auto count_device_bytes = [&] {
-      return server_.fault_disk(0).GetByteCount(TrafficClass::kBackground);
-    };
-    const auto get_allocated_bytes = [&] { return server_.service().GetReport().allocated_bytes(); };
-    SlidingWindow window;
-    uint64_t byte_count = count_device_bytes();
-    Duration elapsed{};
-    for (; elapsed < 60s && get_allocated_bytes() >= 2 * kSnapshotSize && !HasFailure(); elapsed += 10ms) {
-      server_.scheduler.RunFor(10ms);
-      const uint64_t previous_count = std::exchange(byte_count, count_device_bytes());
-      EXPECT_LE(window.AddBytes(server_.scheduler.GetTime(), byte_count - previous_count), kBackgroundLimit);
-    }
-    return elapsed;
-  }
+  Duration RunMerge() { return RunMergeWithinLimit(server_, kSnapshotSize, kBackgroundLimit); }
 
   TestServer server_{{.disk_bandwidth = kDiskBandwidth, .disk_size = kDiskSize}};
 };
@@ -68,6 +71,30 @@ TEST_F(MergeBudgetTest, DISABLED_ResyncHasPriorityOverMerge) {
   });
   server_.scheduler.RunFor(5s);
   EXPECT_GT(server_.service().GetReport().resync_bytes_total(), 2 * kBackgroundLimit);
+}
+
+// Each step copies two blocks that are 228 KiB apart. Seven reads of that span would exceed the limit.
+TEST(SparseMergeTest, MergeStaysWithinTheBackgroundLimit) {
+  constexpr uint64_t kDiskBandwidth = 8 * kMiB;
+  constexpr uint64_t kSnapshotSize = 16 * kMiB;
+  LayerHarness harness(kGiB, kMinExtentSize);
+  const Buffer block = CreateFilledBuffer(kBlockSize, 1);
+  ASSERT_TRUE(harness.CreateReplica(1).ok());
+  for (uint64_t offset = 0; offset < kSnapshotSize; offset += kMinExtentSize) {
+    ASSERT_TRUE(harness.Write(1, offset, block).ok());
+    ASSERT_TRUE(harness.Write(1, offset + 228 * kKiB, block).ok());
+  }
+  ASSERT_TRUE(harness.CreateSnapshot({1, 1}).ok());
+  for (uint64_t offset = 0; offset < kSnapshotSize; offset += kMinExtentSize)
+    ASSERT_TRUE(harness.Write(1, offset + kBlockSize, block).ok());
+  ASSERT_TRUE(harness.DeleteSnapshot({1, 1}).ok());
+  TestServer server({.disk_bandwidth = kDiskBandwidth, .disk_size = kGiB});
+  server.LosePower();
+  server.medium().RestoreSnapshot(harness.medium.TakeSnapshot());
+  ASSERT_TRUE(server.StartProcess().ok());
+  EXPECT_LT(RunMergeWithinLimit(server, kSnapshotSize, kDiskBandwidth / 5), 15s);
+  EXPECT_GE(server.fault_disk(0).GetByteCount(TrafficClass::kBackground),
+            4 * kBlockSize * kSnapshotSize / kMinExtentSize);
 }
 
 }  // namespace

@@ -389,6 +389,18 @@ TEST_F(StoreTest, ErrorOfAnEarlierAttemptFailsNoLaterRequest) {
   EXPECT_TRUE(IsFilledWith(kReplica, {0, kBlockSize}, 1));
 }
 
+TEST_F(StoreTest, MetadataUpdatesOnAFailedDiskLeaveBoundedRetries) {
+  disk->options().should_fail = [](const auto&) { return true; };
+  for (int index = 0; index < 1000; ++index) ASSERT_FALSE(SetMetadata(kReplica, "failed").ok());
+  disk->options().should_fail = nullptr;
+  operations_.clear();
+  ASSERT_EQ(SetMetadata(kReplica, "last"), absl::OkStatus());
+  EXPECT_LT(operations_.size(), 100);
+  EXPECT_EQ(store->GetMetadata(kReplica), "last");
+  ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  EXPECT_EQ(store->GetMetadata(kReplica), "last");
+}
+
 TEST_F(StoreTest, ReadWaitsForAFailedWriteUnderALaterOne) {
   disk->options().should_fail = [](const auto&) { return true; };
   EXPECT_FALSE(Write(kReplica, 0, CreateFilledBuffer(kBlockSize, 1)).ok());
