@@ -123,4 +123,5 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [The fleet on real machines](real-fleet.md)
 - [The 2 s at the customer's density](fleet-density.md)
 - [Status while a controller's knowledge is old](status-uncertainty.md)
+- [The measurements of release 3.0.0](release-measurements.md), and [earlier ones](past-measurements.md)
 - [Duration of the test suite](test-duration.md)

@@ -39,7 +39,7 @@ on a busy machine, and 48.0 (39.6-48.1) against 49.5 (46.9-50.5) in three more. 
 
 ## Against 4ed11a3
 
-The [figures](../docs/performance.md#cost-of-checksums) are of f00b38e, from `sidewinder-store-benchmark load` on fully written files on ext4:
+The [figures](past-measurements.md#cost-of-checksums) are of f00b38e, from `sidewinder-store-benchmark load` on fully written files on ext4:
 4 s per run on 2 GiB of volumes, and for the cold rows 10 s of writes or 3 s of reads over 24 GiB, six times what the cache covers. That
 setup differs from the one above, so its -27% for cold writes does not compare with the earlier -58%.
 

@@ -8,7 +8,7 @@ volumes. A request then cost the host 170-330 µs, and a server in a burst spent
 ## Method
 
 `bench/cpu_cost.py` alternates builds with the floor, `bench/floor`. Cells are the median (range) of three runs of 1.3-3 s. Two machines
-were used, so compare only within a table. [The manual](../docs/data-path-performance.md) has the final figures.
+were used, so compare only within a table. [Past measurements](past-measurements.md#cpu-time-per-request) has the final figures.
 
 ## What each change gains
 

@@ -6,7 +6,7 @@ The burst of 130,000 IOPS on 400 hosts completed 110,000 on 32 cores, fell secon
 a request cost 290 µs of CPU and 4.5 context switches. 520 threads each woke for one event, with cold caches.
 
 Figures are single runs of `bench/burst.py --variants both-sides` for 7–20 s. Other tenants moved them by 10% and more, so only large
-differences count. [docs/performance.md](../docs/performance.md) has the alternating runs.
+differences count. [Past measurements](past-measurements.md) has the alternating runs.
 
 ## First design
 
