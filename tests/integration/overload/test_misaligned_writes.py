@@ -8,11 +8,10 @@ import time
 import nbd
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, known_bug
+from case_helpers import KIB, MIB, check_promise
 from harness import MAX_GUEST_WAIT_MS, connect_nbd
 
 
-@known_bug("a write sometimes waits 2.1 s")
 def test_misaligned_writes_on_a_small_slow_disk_meet_the_wait_limit(start_cluster):
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="1G")
     cluster.create_volume("vol0", "129M")
@@ -35,7 +34,10 @@ def test_misaligned_writes_on_a_small_slow_disk_meet_the_wait_limit(start_cluste
             while client.aio_in_flight() < 128:
                 start_write(client)
             client.poll(1000)
-    check_promise(max(waits) <= 2, f"a write waited {max(waits):.1f} s")
+        while client.aio_in_flight() > 0 and time.monotonic() < end_time + 2:
+            client.poll(100)
+        assert client.aio_in_flight() == 0
+    assert max(waits) <= 2, f"a write waited {max(waits):.1f} s"
 
 
 @pytest.mark.isolated
