@@ -85,7 +85,8 @@ bool ReplicaLoad::LacksCapacity(const ReplicaLoad& peer, MonotonicTime current_t
     return ExceedsByFactor(other.server().sustained(), server_rate, kCapacityFactor) &&
            is_volume_faster(kCapacityFactor);
   }
-  if (!report_.disk().has_backlog()) return false;
+  // In a slow shared queue, a single disk completes too little to show its backlog.
+  if (!report_.all_disks().has_backlog()) return false;
   // Devices with similar long latencies may share a queue, and their rates then show only their windows.
   const Duration peer_latency = GetLongestLatency(other);
   if (peer_latency > kMaxSaturatedLatency && GetLatency(report_.disk()) < kSlowLatencyFactor * peer_latency)

@@ -378,7 +378,7 @@ const pb::OverloadReport* ReplicaLink::FindSaturatedPeer() const {
   for (const Replica* peer :
        context_.replicas.Select(~replica_.mask() & context_.replicas.GetRequiredMask())) {
     const pb::OverloadReport& report = peer->health.load().report();
-    if (report.disk().has_backlog() && peer->link.HasLateWrite()) return &report;
+    if (report.all_disks().has_backlog() && peer->link.HasLateWrite()) return &report;
   }
   return nullptr;
 }

@@ -88,5 +88,35 @@ TEST_F(SharedDeviceTest, WriteBackStaysParallelAfterAStepOfTheBaseLatency) {
   EXPECT_GT(operation_count_, 0.8 * kConcurrency * (9s / base_latency_));
 }
 
+TEST_F(SharedDeviceTest, BusyVolumeKeepsUpBehindAQueueThatNoWindowLimits) {
+  service_time_ = 1ms;
+  DiskFile& neighbor = AddDiskFile();
+  for (int count = 0; count < 120; ++count) RepeatWrite(neighbor, Durability::kDurable);
+  scheduler_.RunFor(1s);
+  DiskFile& file = AddDiskFile();
+  std::vector<FairQueue::StartedRequest> batch;
+  int finished_count = 0;
+  const auto write_batch = [&] {
+    file.disk.Write(0, BufferList(batch.size(), block_), Durability::kDurable, TrafficClass::kGuest,
+                    [&, requests = batch](const absl::Status&) {
+                      for (const auto& request : requests) file.queue.FinishRequest(request);
+                      finished_count += requests.size();
+                    });
+    batch.clear();
+  };
+  const auto key = file.queue.AddStream([&](const Frame&, const FairQueue::StartedRequest& started) {
+    if (batch.empty()) loop_.Post(write_batch);
+    batch.push_back(started);
+  });
+  Frame request = MakeRangeRequest(FrameType::kWrite, {0, kBlockSize});
+  request.payload = block_;
+  constexpr int kWritesPerSecond = 500;
+  for (int count = 1; count <= 20 * kWritesPerSecond; ++count) {
+    file.queue.SubmitRequest(key, request);
+    scheduler_.RunFor(Duration(1s) / kWritesPerSecond);
+    ASSERT_LT(count - finished_count, kWritesPerSecond) << "count=" << count;
+  }
+}
+
 }  // namespace
 }  // namespace sidewinder
