@@ -122,6 +122,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [The restart of a host with 300 volumes](host-restart.md)
 - [The fleet on real machines](real-fleet.md)
 - [The 2 s at the customer's density](fleet-density.md)
+- [Write-back's queue, and a busy volume behind a closed window](write-back-window.md)
 - [Status while a controller's knowledge is old](status-uncertainty.md)
 - [The measurements of release 3.0.0](release-measurements.md), and [earlier ones](past-measurements.md)
 - [Duration of the test suite](test-duration.md)

@@ -73,7 +73,7 @@ A latency step on a small disk file may still have that wait. The runs on 25 mac
 
 **It is not enough.** The median host machine's p99 stayed at 370-600 ms, against 89 and 159 for bb4060c, whose second run had no wait over 0.7 s. Both latencies rise together in a slowdown, so the rule often
 finds a ratio under four, and about 125 write-backs stay at the device. Release 2.0.1 meets the same slowdowns with a device latency of 2-4 ms, because its write-back keeps only 2 ms there while no guest waits in the scheduler.
-The next attempt should bound write-back by its own latency in that way, instead of by the number of guest writes. The files' allocated sizes are no cause: 83 MiB per disk against 93.
+[A window for write-back](write-back-window.md) has since replaced the rule. The files' allocated sizes are no cause: 83 MiB per disk against 93.
 
 Three more runs on other machines, whose disks slowed down less often, compared a threshold of 8 ms without any ratio. It is not in the product, since it would also hold for a device that is slow as a whole.
 

@@ -82,7 +82,7 @@ The requirement asks for five per resource. No run had a wrong read. [The baseli
 The real disk completed only 0.77 C in the worst phase of its run at 0.85 C. Its C came from 12 s, which may be too short, or the disk drifted.
 
 `test_thaw_on_a_nearly_full_shared_device_heals` remains an expected failure. Two runs passed, and then 2 of 10 on the final build, always two at a time on eight cores. None ejected falsely, five healed late, and five waited 3-11 s.
-One further run by itself failed too, with 3.1 s. Neither the waits nor the difference between the builds is diagnosed. The holds without a limit are a suspect, since they make a guest wait for a starved target.
+One further run by itself failed too, with 3.1 s. The holds without a limit were the suspect, but [a closed window](write-back-window.md#waits-of-3-11-s-after-a-thaw) caused such waits.
 
 ## Wrong guesses
 

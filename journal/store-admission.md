@@ -14,8 +14,8 @@ had written all such pages, and writes stopped at twice the cache's size.
 | Admit at a rate that decays with time | Not built. A checkpoint of 32,768 blocks at 500 IOPS takes a minute, by when the rate is near zero. |
 | **Admit as the checkpoint progresses** | Kept. The scheduler already shares each small step fairly. |
 
-A checkpoint withholds a quarter of the journal and releases it in proportion to the blocks and rounds that it has finished, in steps
-of 256 KiB so that writes still share batches. If it will free less than a quarter, it also keeps the difference. Otherwise a short
+A checkpoint withholds a third ([at first a quarter](write-back-window.md#misaligned-writes-on-a-small-slow-disk)) of the journal and releases it in proportion to the blocks and rounds that it has finished, in steps
+of 256 KiB so that writes still share batches. If it will free less than that, it also keeps the difference. Otherwise a short
 checkpoint would let the journal fill, and the long one after it would have nothing to release.
 
 Changed checksums now take about 100 bytes per scattered write instead of a page, and their limit rises with the same progress.

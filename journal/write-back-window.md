@@ -1,0 +1,67 @@
+# Write-back's queue, and a busy volume behind a closed window
+
+Four waits on slow or shared devices. The local runs shared a machine whose other cores were busy.
+
+## Write-back floods a device that slows down
+
+[On 25 machines](fleet-density.md#syncs-behind-write-back), 125-250 write-backs stayed at a slowed device under 24 disk files, and each sync passed that queue several times.
+Write-back could queue wherever guests waited, so slow syncs admitted more of it. A rule on the ratio of the two latencies failed, since both rise together.
+
+`WriteBackWindow` replaces that rule and the bound by the number of guest writes. It sees only write-back's latency, doubles while that is within 2 ms and a quarter of its base, and otherwise shrinks in proportion. A full store lifts it.
+
+The base latency is the hard part: a disk that measures it beside other disks' queues raises it, and so do they. So all disks of a machine drop to one write-back at the same instant, for two round trips every 268 ms, and only those writes can raise it.
+The interval grows with the base latency, and the size is scaled with it. After a step to 300 ms, a unit test has over 80% of the write-back rate from 1.2 s on.
+
+| On 25 machines, one run each | False ejections | Longest wait, s | Median host machine's p99 in the four steps, ms | Device's write latency, worst second |
+| --- | --- | --- | --- | --- |
+| The ratio, in earlier runs | 0-20 | Over 2 | 370-600 | |
+| 2.0.1 | 0 | 1.57 | 81, 141, 132, 71 | 3 ms |
+| **The window** | 0 | 1.12 | 172, 233, 206, 121 | 5 ms |
+| The window, lifted while a guest waits in the scheduler | | 4.0 | Up to 596 | 19 ms |
+
+The last row is 2.0.1's exception. But without it, a simulated raw device at its IOPS limit gave guests twice the goodput until the store was full, and a quiet volume's p99 rose from 75-166 ms to 675-1,398 ms.
+So the exception applies to raw devices, which have no such syncs. Disk files on a device at its IOPS limit can therefore fill their store sooner; that was not measured.
+
+Not built: a third `CongestionWindow`, which takes any silence under 12.5 ms for base latency, and a bound by the cache's fill alone, which would slow each checkpoint of a device with a long latency.
+
+## Waits of 3-11 s after a thaw
+
+`test_thaw_on_a_nearly_full_shared_device_heals` had such waits in half of its runs. Three further runs of that build had none, but with 5,300 IOPS instead of 6,500 they appeared at once.
+
+**Wrong guess.** `WritePacer`'s unbounded holds were the suspect. No write was held for 500 ms. The time was in the scheduler of the resync's *source*, at a device latency of 100-170 ms.
+Probes, stored marks and quiet volumes pass no window, and kept that queue by themselves. So the window of a disk with a busy volume closed to one operation, and left it one batch of 128 KiB per round trip.
+
+| Change | Longest wait at 5,300 IOPS, one run each | Cost in the simulator |
+| --- | --- | --- |
+| None | 4.7 s; 7.3 s with the write-back window | |
+| Batches of 512 KiB while writes take under 200 ms, and one batch always starts | Not run | One disk at its IOPS limit fills its store: a quiet p99 of 403-588 ms instead of 77-152 |
+| **Such batches only behind a window of under eight operations** | 0.8 s | None for one disk. With 24 busy volumes on 24 disks behind one limit, a quiet p99 of 608 and 1,168 ms instead of 431 and 463, at depths 128 and 1,024. |
+| That, and one batch always starts | 0.9 s | The same, so it was left out |
+
+At 6,500 IOPS, the busiest volume still needs 18 s to over 30 s to heal, so the test remains an expected failure. Probes and stored marks are 0.5-0.8 operations per request there.
+
+## Misaligned writes on a small slow disk
+
+At a constant 300 ms, a checkpoint of a 1 GiB disk takes about 17 round trips, and [hands out](store-admission.md) a quarter of the journal meanwhile. That admitted about 35 of the 128 writes per round trip.
+So a write waited three or four round trips for admission, one for itself, and one more if a flush made no progress. The share is now a third.
+
+| | Longest wait, s | Writes in 20 s |
+| --- | --- | --- |
+| 2.0.1 | 2.25 | 5,599 |
+| A quarter, four runs | 1.50-1.72 | 5,391-5,489 |
+| **A third, six runs** | 1.23-1.48 | 4,963-5,343 |
+
+## A saturated server that falls to 5%
+
+Capacities were compared only while the write's own disk reported a backlog. Only completions renew that, and with 20 IOPS for four disks they are up to a second apart. Each gap restarted the confirmation.
+
+| Change, each alone | Runs with a wait over 2 s | Longest wait, s |
+| --- | --- | --- |
+| 2.0.1 | 2 of 2 | 2.6 |
+| None | 11 of 18 | 3.5 |
+| A silence keeps a disk's backlog while another disk has one | 2 of 9 | 2.6 |
+| A wait of 600 ms in the scheduler counts as a backlog | 7 of 18 | 2.5 |
+| **A backlog of any disk of the server is enough** | 3 of 18 | 2.4 |
+
+The peer must exceed the sum of those disks in any case. The remaining runs were not traced. Earlier traces show two more causes: all four windows can take the queue for base latency,
+and a closed loop leaves the peer's disk too little work to show four times the rate, while its server is too busy to probe it.
