@@ -44,13 +44,13 @@ bool DeviceModel::HasRoom(OperationKind kind) const {
 
 // Traffic that no window limits can close this one for good, and leave a busy volume one batch per round
 // trip.
-bool DeviceModel::CanJoinBatch(uint64_t byte_count) const {
+bool DeviceModel::CanJoinBatch(uint64_t byte_count, bool has_waiting_read) const {
   const CongestionWindow& window = windows_[1];
   if (reserved_bytes_ == 0 || window.IsDraining()) return false;
   const uint64_t batch_size = reserved_bytes_ + byte_count;
   return batch_size <= kMaxJoinedBytes ||
-         (batch_size <= kMaxClosedWindowBatchSize && window.latency() < kMaxLargeBatchLatency &&
-          window.IsNearlyClosed());
+         (!has_waiting_read && batch_size <= kMaxClosedWindowBatchSize &&
+          window.latency() < kMaxLargeBatchLatency && window.IsNearlyClosed());
 }
 
 void DeviceModel::RecordBacklog() {

@@ -31,8 +31,8 @@ class DeviceModel {
 
   bool HasRoom(OperationKind kind) const;
   // True if a write would only lengthen a journal batch, which costs no operation. Such writes can be most
-  // of the load, so a drain excludes them.
-  bool CanJoinBatch(uint64_t byte_count) const;
+  // of the load, so a drain excludes them, and they must not outrun reads that wait.
+  bool CanJoinBatch(uint64_t byte_count, bool has_waiting_read) const;
   // True if one more volatile write would hardly delay later requests.
   bool HasRoomForIdleWrite() const { return write_back_window_.HasRoom(loop_.GetTime()); }
   // The bytes of started writes that the store has yet to send in a batch.

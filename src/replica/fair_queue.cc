@@ -182,7 +182,8 @@ bool FairQueue::IsStoreFull() const {
 bool FairQueue::CanSkipWindow(const StreamState& stream, CreditClass credit_class) const {
   const size_t index = GetClassIndex(credit_class);
   if (credit_class == CreditClass::kWrite &&
-      model_.CanJoinBatch(stream.queue.Peek(credit_class)->payload_size))
+      model_.CanJoinBatch(stream.queue.Peek(credit_class)->payload_size,
+                          !directions_[GetClassIndex(CreditClass::kRead)].waiting_streams.empty()))
     return true;
   const Flow& flow = stream.flows[index];
   if (flow.started_count == 0 && !model_.HasBacklog()) return true;
