@@ -54,6 +54,8 @@ towards the base latency only while the disk is not saturated.
 
 Every 2 s, all saturated disks of a machine lower their windows to a quarter for one round trip, to test for a queue.
 
+Writes may join a journal batch up to 128 KiB beyond the window, or [512 KiB if other traffic has closed it](write-back-window.md#waits-of-3-11-s-after-a-thaw).
+
 The fair queue has these further rules:
 
 - A volume's reads and writes take turns by their backlogs, at most 8 to 1. While a disk's reads take under 150 ms, it always accepts four of up to 64 KiB.

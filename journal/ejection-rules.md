@@ -50,6 +50,8 @@ The rule for no progress is most of the rest. Its allowances for a lagging serve
 
 ## The exact conditions
 
+**Backlog.** Disks' capacities are compared while [any disk of the slow server](write-back-window.md#a-saturated-server-that-falls-to-5) has a backlog.
+
 **Queues.** On the link, a write counts as queued while its connection delivers earlier data. A queue needs a busy server: one with a backlog, or with 500 requests or 2 MiB per second.
 If both servers have a saturated disk, the deadline of a hung or slow write grows by eight times their mean write latency beyond 75 ms. The longer excess counts, up to three times the shorter.
 

@@ -35,8 +35,9 @@ Probes, stored marks and quiet volumes pass no window, and kept that queue by th
 | --- | --- | --- |
 | None | 4.7 s; 7.3 s with the write-back window | |
 | Batches of 512 KiB while writes take under 200 ms, and one batch always starts | Not run | One disk at its IOPS limit fills its store: a quiet p99 of 403-588 ms instead of 77-152 |
-| **Such batches only behind a window of under eight operations** | 0.8 s | None for one disk. With 24 busy volumes on 24 disks behind one limit, a quiet p99 of 608 and 1,168 ms instead of 431 and 463, at depths 128 and 1,024. |
+| Such batches only behind a window of under eight operations | 0.8 s | On one disk of 200 IOPS, writes outran reads, and a busy volume waited 1.8-4.1 s instead of 1.5-1.9. With 24 busy volumes on 24 disks behind one limit, a quiet p99 of 608 and 1,168 ms instead of 431 and 463, at depths 128 and 1,024. |
 | That, and one batch always starts | 0.9 s | The same, so it was left out |
+| **The row before, and only while no read waits for that disk** | 0.9 s; 0.7 s | The disk of 200 IOPS has 1.5-1.9 s again. |
 
 At 6,500 IOPS, the busiest volume still needs 18 s to over 30 s to heal, so the test remains an expected failure. Probes and stored marks are 0.5-0.8 operations per request there.
 
