@@ -61,6 +61,10 @@ double CongestionWindow::GetCredit() const {
   return age <= 0s ? credit_ : credit_ * std::exp(-ToSeconds(age) / ToSeconds(GetTargetLatency()));
 }
 
+double CongestionWindow::GetParallelCost() const {
+  return GetCredit() * ToSeconds(base_latency_) / ToSeconds(GetTargetLatency());
+}
+
 bool CongestionWindow::IsNearlyClosed() const { return IsSaturated() && GetCredit() < kInitialWindow; }
 
 bool CongestionWindow::IsSaturated() const { return GetTime() < saturation_time_ + kDrainInterval; }

@@ -60,6 +60,8 @@ class CongestionWindow {
   bool FinishOperation(const Operation& operation);
 
   bool HasRoom(uint64_t reserved_cost) const;
+  // Returns the cost that the device serves in parallel, without a queue.
+  double GetParallelCost() const;
   // True if it has room for only a few operations.
   bool IsNearlyClosed() const;
   // True if the latency has recently exceeded its target.

@@ -53,6 +53,11 @@ bool DeviceModel::CanJoinBatch(uint64_t byte_count, bool has_waiting_read) const
           window.latency() < kMaxLargeBatchLatency && window.IsNearlyClosed());
 }
 
+bool DeviceModel::HasRoomForIdleWrite(uint64_t guest_write_count) const {
+  return write_back_window_.operation_count() <=
+         guest_write_count + windows_[1].GetParallelCost() / kOperationCost;
+}
+
 void DeviceModel::RecordBacklog() {
   member_.backlog_end_time =
       loop_.GetTime() + std::max(RateHistory::kCurrentPeriod, 2 * windows_[1].base_latency());

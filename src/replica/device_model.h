@@ -34,7 +34,8 @@ class DeviceModel {
   // of the load, so a drain excludes them, and they must not outrun reads that wait.
   bool CanJoinBatch(uint64_t byte_count, bool has_waiting_read) const;
   // True if one more volatile write would hardly delay later requests.
-  bool HasRoomForIdleWrite() const { return write_back_window_.HasRoom(loop_.GetTime()); }
+  bool HasRoomForIdleWrite(uint64_t guest_write_count) const;
+  const WriteBackWindow& write_back_window() const { return write_back_window_; }
   // The bytes of started writes that the store has yet to send in a batch.
   void ReserveBytes(uint64_t byte_count) { reserved_bytes_ += byte_count; }
   void LimitReservation(uint64_t byte_count) { reserved_bytes_ = std::min(reserved_bytes_, byte_count); }

@@ -231,6 +231,12 @@ FairQueue::VirtualTime FairQueue::GetMaxStartTime(CreditClass credit_class) cons
   return max_time;
 }
 
+// Write-back may queue where guests do, or wait for it, unless their syncs would pass its queue many times.
+bool FairQueue::CanStartWriteBack() const {
+  if (disk_.IsInFileSystem()) return model_.write_back_window().HasRoom(loop_.GetTime());
+  return HasWaitingGuest() || model_.HasRoomForIdleWrite(started_counts_[GetClassIndex(CreditClass::kWrite)]);
+}
+
 bool FairQueue::StartNextFlow(CreditClass credit_class) {
   const size_t index = GetClassIndex(credit_class);
   Direction& direction = directions_[index];
@@ -251,9 +257,8 @@ bool FairQueue::StartNextFlow(CreditClass credit_class) {
     best_stream = stream;
     best_time = stream->flows[index].virtual_time;
   }
-  // Write-back takes its turns with waiting guests, unless their syncs would pass its queue many times.
   if (has_write_back && write_back_time_ < best_time && model_.HasRoom(OperationKind::kVolatileWrite) &&
-      (is_store_full || (HasWaitingGuest() && !disk_.IsInFileSystem()) || model_.HasRoomForIdleWrite())) {
+      (is_store_full || CanStartWriteBack())) {
     // While writers wait for write-back, it has their shares.
     const uint64_t weight = is_store_full ? direction.waiting_streams.size() : 0;
     ChargeFlow(write_back_time_, GetCost(disk_.StartHeldWrite()), std::max<uint64_t>(weight, 1),

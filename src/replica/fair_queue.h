@@ -82,6 +82,7 @@ class FairQueue {
   bool HasWaitingGuest() const;
   bool HasWaitingWork() const;
   bool IsStoreFull() const;
+  bool CanStartWriteBack() const;
   VirtualTime GetMaxStartTime(CreditClass credit_class) const;
   bool CanSkipWindow(const StreamState& stream, CreditClass credit_class) const;
 

@@ -11,6 +11,7 @@ namespace sidewinder {
 // which exclude such syncs. Performs no I/O. See journal/write-back-window.md.
 class WriteBackWindow {
  public:
+  uint64_t operation_count() const { return operation_count_; }
   bool HasRoom(MonotonicTime current_time) const;
   // Returns true if the operation measures the base latency.
   bool StartOperation(MonotonicTime current_time);

@@ -310,12 +310,16 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
     state.checksums.WriteLog([self = shared_from_this()] { self->FlushData(); });
   }
 
+  // With a list, FlushSplitBlocks ends the drain. Until the release, guests keep ending the hold of some
+  // blocks.
   void FlushData() {
     FinishStep();
     state.cache.RecordCheckpointStep();
-    state.cache.FlushDisk([self = shared_from_this()](FlushResult result) {
-      result == FlushResult::kDurable ? self->CommitChecksums() : self->WriteChecksums();
-    });
+    state.cache.FlushDisk(
+        [self = shared_from_this()](FlushResult result) {
+          result == FlushResult::kDurable ? self->CommitChecksums() : self->WriteChecksums();
+        },
+        /*awaits_drain=*/split_list.blocks.empty());
   }
 
   bool NeedsAnotherRound() const { return !split_list.is_complete || !state.cache.HasFlushedDrain(); }

@@ -87,6 +87,7 @@ void WriteBackCache::AddToCounts(const Group& group, int sign) {
   if (group.GetUndrainedMask() == 0) return;
   add(counts_.undrained, group.GetUndrainedMask());
   add(counts_.drainable, (group.undrained_dirty_mask & ~held_mask) | group.undrained_busy_mask);
+  add(counts_.unstarted, group.undrained_dirty_mask & ~held_mask);
   add(counts_.undrained_split, group.undrained_dirty_mask & group.split_mask);
   add(counts_.undrained_incomplete, group.undrained_dirty_mask & group.GetIncompleteMask());
 }
@@ -204,7 +205,7 @@ void WriteBackCache::StartWriteBack() {
   is_starting_operations_ = false;
   if (queue_.empty()) is_writing_back_ = false;
   StartFlushIfDue();
-  if (on_drained_ && counts_.drainable == 0) std::exchange(on_drained_, nullptr)();
+  if (on_drained_ && counts_.unstarted == 0) std::exchange(on_drained_, nullptr)();
 }
 
 // Starts on the first ready blocks of the front entry, and removes the entry once it has no others.
@@ -366,9 +367,10 @@ void WriteBackCache::AwaitDrain(Task task) {
   StartWriteBack();
 }
 
-void WriteBackCache::FlushDisk(FlushCallback callback) {
+void WriteBackCache::FlushDisk(FlushCallback callback, bool awaits_drain) {
   SW_CHECK(!on_flushed_);
   on_flushed_ = std::move(callback);
+  does_flush_await_drain_ = awaits_drain;
   StartWriteBack();
 }
 
@@ -381,7 +383,7 @@ void WriteBackCache::ExpediteFlush() {
 void WriteBackCache::StartFlushIfDue() {
   if (is_flushing_) return;
   FlushCallback callback;
-  if (on_flushed_ && counts_.drainable == 0) {
+  if (on_flushed_ && (counts_.drainable == 0 || !does_flush_await_drain_)) {
     callback = std::exchange(on_flushed_, nullptr);
     has_flushed_drain_ = counts_.undrained == 0;
     if (has_flushed_drain_) min_concurrency_ = 0;

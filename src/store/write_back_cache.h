@@ -51,6 +51,7 @@ class WriteBackCache {
     size_t undrained = 0;
     // Subsets of the undrained blocks.
     size_t drainable = 0;  // They progress without a release.
+    size_t unstarted = 0;  // Those of them whose write has not started.
     size_t undrained_split = 0;
     size_t undrained_incomplete = 0;
   };
@@ -92,12 +93,12 @@ class WriteBackCache {
   uint64_t GetUnwrittenSize() const { return counts_.unwritten * kBlockSize; }
   // Makes everything inserted so far undrained, until it has been written, retained or discarded.
   void StartDrain(size_t min_concurrency);
-  // Runs `task`, possibly inside the call, once each undrained block is held. One at a time.
+  // Runs `task`, possibly inside the call, once each undrained block is held or being written. One at a time.
   void AwaitDrain(Task task);
   // Flushes the disk once each undrained block is held. Reports kCacheLost if any flush has failed since the
   // last report. The cache then drains again, and the caller must repeat its own volatile writes and this
-  // call. One at a time.
-  void FlushDisk(FlushCallback callback);
+  // call. One at a time. Without `awaits_drain`, it waits for no block.
+  void FlushDisk(FlushCallback callback, bool awaits_drain = true);
   // True if no block was undrained when the flush of the last FlushDisk started.
   bool HasFlushedDrain() const { return has_flushed_drain_; }
   // Runs `task` after a flush that starts after the call, and may have lost the disk's cache. Drains nothing.
@@ -202,6 +203,7 @@ class WriteBackCache {
   bool is_flushing_ = false;  // Flushes never overlap, since a success must not precede news of a failure.
   FlushCallback on_flushed_;  // Of a FlushDisk whose flush has not started.
   std::vector<Task> flush_waiters_;  // Likewise of AwaitFlush.
+  bool does_flush_await_drain_ = true;
   bool is_flush_expedited_ = false;
   bool has_flushed_drain_ = false;
   FlushResult unreported_result_ = FlushResult::kDurable;
