@@ -233,7 +233,10 @@ FairQueue::VirtualTime FairQueue::GetMaxStartTime(CreditClass credit_class) cons
 
 // Write-back may queue where guests do, or wait for it, unless their syncs would pass its queue many times.
 bool FairQueue::CanStartWriteBack() const {
-  if (disk_.IsInFileSystem()) return model_.write_back_window().HasRoom(loop_.GetTime());
+  const WriteBackWindow& window = model_.write_back_window();
+  const bool may_delay_syncs = model_.GetLatency(OperationKind::kDurableWrite) > window.latency() * 3 / 2;
+  if (disk_.IsInFileSystem())
+    return window.HasRoom(loop_.GetTime()) || (HasWaitingGuest() && !may_delay_syncs);
   return HasWaitingGuest() || model_.HasRoomForIdleWrite(started_counts_[GetClassIndex(CreditClass::kWrite)]);
 }
 
