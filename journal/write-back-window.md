@@ -20,7 +20,10 @@ The interval grows with the base latency, and the size is scaled with it. After 
 | The window, lifted while a guest waits in the scheduler | | 4.0 | Up to 596 | 19 ms |
 
 The last row is 2.0.1's exception. But without it, a simulated raw device at its IOPS limit gave guests twice the goodput until the store was full, and a quiet volume's p99 rose from 75-166 ms to 675-1,398 ms.
-So the exception applies to raw devices, which have no such syncs. Disk files on a device at its IOPS limit can therefore fill their store sooner; that was not measured.
+Disk files at an IOPS limit filled their store too, and an independent tester's quiet volumes waited 2.4-6.5 s instead of 0.2-0.4. So the exception holds for a file whose durable writes take at most 1.5 times as long as its write-back.
+That condition was added after the runs on 25 machines.
+
+Raw devices have no such syncs, and keep the earlier bound. With the window, a guest beside a simulated target with a tenth of the capacity lost 21-39% against unbounded write-back, probably since the target looked faster and the guest was paced.
 
 Not built: a third `CongestionWindow`, which takes any silence under 12.5 ms for base latency, and a bound by the cache's fill alone, which would slow each checkpoint of a device with a long latency.
 
@@ -66,3 +69,16 @@ Capacities were compared only while the write's own disk reported a backlog. Onl
 
 The peer must exceed the sum of those disks in any case. The remaining runs were not traced. Earlier traces show two more causes: all four windows can take the queue for base latency,
 and a closed loop leaves the peer's disk too little work to show four times the rate, while its server is too busy to probe it.
+
+## Checkpoints in a burst at 300 ms
+
+`bench/burst.py --variants constant` waited over 6 s, against 1.1-1.3 s for 2.0.1. One volume with 10,500 IOPS on one disk shows it: checkpoints took 6-9 s, and two of them outlast the journal.
+Before the list of split blocks and again before the first flush, a checkpoint waited until no undrained block was being written. But a guest that overwrites a split block ends the hold of its group, which starts more writes.
+Under load, those waits ended only once the full journal had stopped the guests.
+
+| Change, each on top of the last | Longest wait, s |
+| --- | --- |
+| 2.0.1 | 0.9 |
+| None | 3.9; 5.6 |
+| The list waits for no write that has started, since no guest can split its block any more | 2.4; 3.6 |
+| **With a list, the first flush waits for no block.** The flush after the release ends the drain. | 0.84-1.02 in six runs |
