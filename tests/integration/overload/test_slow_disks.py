@@ -46,3 +46,15 @@ def test_constant_latency_after_short_pauses(start_cluster, start_load):
         time.sleep(seconds)
     time.sleep(16)
     check_burst_is_served(cluster, load)
+
+
+def test_checkpoints_keep_up_with_the_busiest_volume_at_a_constant_latency(start_cluster, start_load):
+    cluster = start_cluster(servers=2, disks_per_server=1, hosts=1, disk_size="8T")
+    load = start_load(cluster.create_attached_volumes(1, "100G"), rate=1050, working_set="256M", prefill=True,
+                      connections=16)
+    time.sleep(2)
+    load.set_rate(10500)
+    for server in SERVERS:
+        cluster.run("fault", "slow", server, "--median", "300ms", "--p99", "300ms")
+    time.sleep(25)
+    check_burst_is_served(cluster, load)
