@@ -82,3 +82,6 @@ Under load, those waits ended only once the full journal had stopped the guests.
 | None | 3.9; 5.6 |
 | The list waits for no write that has started, since no guest can split its block any more | 2.4; 3.6 |
 | **With a list, the first flush waits for no block.** The flush after the release ends the drain. | 0.84-1.02 in six runs |
+
+An independent tester found a related stall on disk files at an IOPS limit: an undrained block whose hold had ended was queued behind the whole backlog. It now goes to the front.
+Alone, a version without the rest of its group cut the quiet volumes' longest wait from 2.4-6.5 s in 8 of 11 runs to 0.3-1.2 s in 6 of 6. Write-back's turns alone left 4.0 s in one of two.

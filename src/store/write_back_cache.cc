@@ -59,6 +59,7 @@ void WriteBackCache::UpdateGroup(uint64_t offset, Update update) {
   const auto position = groups_.try_emplace(GetGroupOffset(offset)).first;
   Group& group = position->second;
   AddToCounts(group, -1);
+  const uint64_t old_ready_mask = group.undrained_dirty_mask == 0 ? UINT64_MAX : group.GetReadyMask();
   update(group);
   group.split_mask &= group.dirty_mask;
   group.unreadable_mask &= group.GetIncompleteMask();
@@ -66,6 +67,10 @@ void WriteBackCache::UpdateGroup(uint64_t offset, Update update) {
   group.undrained_busy_mask &= group.busy_mask;
   group.flushing_mask &= group.GetWrittenMask();
   AddToCounts(group, 1);
+  // A checkpoint would otherwise wait for the whole backlog, and admit no write meanwhile.
+  if ((group.undrained_dirty_mask & ~old_ready_mask) != 0 &&
+      (group.undrained_dirty_mask & ~old_ready_mask & group.GetReadyMask()) != 0)
+    PrioritizeUndrained(group, offset, ~uint64_t{0});
   if (group.queue_entry_count > 0) return;
   if (group.GetReadyMask() != 0) {
     ++group.queue_entry_count;
