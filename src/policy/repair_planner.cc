@@ -292,8 +292,9 @@ std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord
   const bool is_surplus =
       !volume.layout().has_mismatch() && (kept_copy_count >= GetReplicaCount(volume.layout()) || needs_room);
   const auto holds_last_copy = [&](const ReplicaAssessment& replica) {
-    return HoldsLastSnapshotCopy(volume, topology,
-                                 [&](const auto& other) { return &other == replica.location; });
+    return HoldsLastSnapshotCopy(
+        volume, topology, [&](const auto& other) { return &other == replica.location; },
+        /*needs_backfill_source=*/true);
   };
   const auto should_stay = [&](const ReplicaAssessment& replica) {
     if (IsInSync(volume.membership(), replica.location->replica_id())) return true;

@@ -193,7 +193,8 @@ bool IsNeededForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& he
 }
 
 bool HoldsLastSnapshotCopy(const pb::VolumeRecord& volume, const Topology& topology,
-                           absl::FunctionRef<bool(const pb::ReplicaLocation&)> is_affected) {
+                           absl::FunctionRef<bool(const pb::ReplicaLocation&)> is_affected,
+                           bool needs_backfill_source) {
   return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
     const auto is_affected_copy = [&](const pb::ReplicaLocation* replica) {
       const ReplicaCondition condition = topology.GetReplicaCondition(volume, *replica);
@@ -201,7 +202,8 @@ bool HoldsLastSnapshotCopy(const pb::VolumeRecord& volume, const Topology& topol
              condition != ReplicaCondition::kMissing && condition != ReplicaCondition::kRolledBack;
     };
     const auto is_remaining_copy = [&](const pb::ReplicaLocation* replica) {
-      return !is_affected(*replica) && !topology.GetSnapshotReport(*replica).has_damage;
+      return !is_affected(*replica) && !topology.GetSnapshotReport(*replica).has_damage &&
+             (!needs_backfill_source || FindReplica(volume, replica->replica_id()) != nullptr);
     };
     return std::ranges::any_of(ListStoredReplicas(volume), is_affected_copy) &&
            std::ranges::none_of(ListAvailableCopies(volume, snapshot, topology), is_remaining_copy);

@@ -25,9 +25,10 @@ bool IsNeededForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& he
                           const Topology& topology, const pb::ReplicaLocation& replica);
 
 // True if the replicas that are `is_affected` hold a snapshot of which no other one has an intact, available
-// copy.
+// copy. With `needs_backfill_source`, that copy must be in the layout.
 bool HoldsLastSnapshotCopy(const pb::VolumeRecord& volume, const Topology& topology,
-                           absl::FunctionRef<bool(const pb::ReplicaLocation&)> is_affected);
+                           absl::FunctionRef<bool(const pb::ReplicaLocation&)> is_affected,
+                           bool needs_backfill_source = false);
 
 // True if an owner could now cut, backfill, repair or revert.
 bool NeedsOwnerForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& health,

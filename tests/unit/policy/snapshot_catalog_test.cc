@@ -214,6 +214,18 @@ TEST_F(SnapshotCatalogTest, StaleReplicaMakesRoomIfAMemberHasItsSnapshots) {
   EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kRemoveStale));
 }
 
+TEST_F(SnapshotCatalogTest, CopyOutsideTheLayoutDoesNotReplaceTheLastSourceOfABackfill) {
+  AddSnapshot(1, {1});
+  FinishHeadMove();
+  pb::ReplicaLocation& kept_replica = *volume_.add_removed_stale_replicas();
+  kept_replica = volume_.layout().replicas(2);
+  kept_replica.set_replica_id(4);
+  volume_.mutable_catalog()->mutable_snapshots(0)->add_holder_ids(4);
+  ASSERT_EQ(ListAvailableCopies(volume_, volume_.catalog().snapshots(0), fleet_.topology).size(), 2);
+  volume_.mutable_layout()->mutable_replicas(1)->set_retiring(true);
+  EXPECT_THAT(PlanStepKinds(), testing::Not(testing::Contains(RepairStep::Kind::kRemoveStale)));
+}
+
 TEST_F(SnapshotCatalogTest, CopyThatCannotBeDeletedKeepsNoReplica) {
   AddSnapshot(1, {1});
   FinishHeadMove();
