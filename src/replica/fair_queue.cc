@@ -231,12 +231,9 @@ FairQueue::VirtualTime FairQueue::GetMaxStartTime(CreditClass credit_class) cons
   return max_time;
 }
 
-// Write-back may queue where guests do, or wait for it, unless their syncs would pass its queue many times.
+// Write-back may queue where guests do, except in a file system, whose syncs pass its queue many times.
 bool FairQueue::CanStartWriteBack() const {
-  const WriteBackWindow& window = model_.write_back_window();
-  const bool may_delay_syncs = model_.GetLatency(OperationKind::kDurableWrite) > window.latency() * 3 / 2;
-  if (disk_.IsInFileSystem())
-    return window.HasRoom(loop_.GetTime()) || (HasWaitingGuest() && !may_delay_syncs);
+  if (disk_.IsInFileSystem()) return model_.write_back_window().HasRoom(loop_.GetTime());
   return HasWaitingGuest() || model_.HasRoomForIdleWrite(started_counts_[GetClassIndex(CreditClass::kWrite)]);
 }
 

@@ -10,6 +10,10 @@ constexpr Duration kMaxWriteBackDelay = 2ms;
 constexpr Duration kMinDrainInterval = 250ms;
 constexpr int kBaseLatenciesPerDrainInterval = 16;
 constexpr int kAveragedCount = 8;
+// The syncs and write-back of other disks remain in a drain. So the base latency follows a rise slowly, in
+// about 17 s, unless it is too long for their queue.
+constexpr int kAveragedDrainCount = 64;
+constexpr Duration kMaxDrainedQueueLatency = 50ms;
 constexpr double kMaxSize = 4096;
 
 }  // namespace
@@ -35,7 +39,11 @@ bool WriteBackWindow::StartOperation(MonotonicTime current_time) {
 void WriteBackWindow::FinishOperation(Duration latency, bool measures_base_latency) {
   const Duration old_target = GetTargetLatency();
   latency_ += (latency - latency_) / (measures_base_latency ? 1 : kAveragedCount);
-  base_latency_ = measures_base_latency ? latency : std::min(base_latency_, latency_);
+  if (measures_base_latency) {
+    const bool may_be_queue = base_latency_ > 0s && latency < kMaxDrainedQueueLatency;
+    base_latency_ += (latency - base_latency_) / (may_be_queue ? kAveragedDrainCount : 1);
+  }
+  base_latency_ = std::min(base_latency_, latency_);
   const Duration target = GetTargetLatency();
   size_ *= ToSeconds(target) / ToSeconds(old_target);  // Keeps the rate.
   // Per round trip, the size doubles if it is in use, or shrinks in proportion to the excess latency.

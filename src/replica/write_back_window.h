@@ -12,7 +12,6 @@ namespace sidewinder {
 class WriteBackWindow {
  public:
   uint64_t operation_count() const { return operation_count_; }
-  Duration latency() const { return latency_; }
   bool HasRoom(MonotonicTime current_time) const;
   // Returns true if the operation measures the base latency.
   bool StartOperation(MonotonicTime current_time);

@@ -78,6 +78,19 @@ TEST_F(SharedDeviceTest, WriteBackKeepsAShortQueueAtADeviceThatSlowsDown) {
   }
 }
 
+TEST_F(SharedDeviceTest, WriteBackTakesNoQueueOfDurableWritesForBaseLatency) {
+  constexpr int kDurableWriteCount = 100;
+  DiskFile& neighbor = AddDiskFile();
+  while (files_.size() < kMaxDiskCount) StartWriteBack(64);
+  scheduler_.RunFor(1s);
+  service_time_ = 100us;
+  for (int count = 0; count < kDurableWriteCount; ++count) RepeatWrite(neighbor, Durability::kDurable);
+  scheduler_.RunFor(1s);
+  MeasureDevice(5s);
+  // Each disk keeps one write-back at the device.
+  EXPECT_LE(queue_delay_sum_ / operation_count_ / service_time_, kDurableWriteCount + kMaxDiskCount);
+}
+
 TEST_F(SharedDeviceTest, WriteBackStaysParallelAfterAStepOfTheBaseLatency) {
   constexpr int kConcurrency = 256;
   StartWriteBack(kConcurrency);
