@@ -277,12 +277,14 @@ All runs were on tmpfs, with up to four clusters on four saturated cores.
 | 4101–4104 | 7855c914 to 86d84028 | All 77; some twice or more | 1,862,089 | Space not returned, twice |
 | 4105 | 6b888e94 | All 77 | 1,296,999 | One wait |
 | 4106 | 173d5e1f | Crashes, racks and quorum mode, snapshots | 530,089 | none |
+| 4107 | The release, before its fix for the last source of a backfill | All 77 | 1,133,879 | One false ejection |
 
 | Report | Cause | Change |
 | --- | --- | --- |
 | A disk kept layers (4102) | A clone was deleted while one server was frozen, and etcd was then restored. A scripted repeat showed `REPLICAS_ORPHANED`, as documented. | After an old copy of etcd or of a disk, the operators run `server delete-orphans`. The space must still return. |
 | Two disks kept layers (4103) | Such orphans, it seems, and the hidden export. | The product's fix |
 | A quorum volume waited 2.8 s (4105) | Its restarted host had dropped a replica, and served 3.5 s after the control plane's return, where 5 s are allowed. That replica's server had returned, and a stalled attach shows etcd's set. | The checker goes by the attach's `wait_reason`. The same record then passed. |
+| A healthy replica was ejected (4107) | Two writers kept handing a volume with three replicas over while one server was paused. One host dropped that server at its attach, and the other then completed a prepared ejection of a second one. Why that was prepared is unknown. | Open |
 
 **Planted bugs.** Real daemons that cut a group's volumes 100 ms apart gave 1,221 violations. Daemons that confirm no read gave 104 to 306 in `quorum_mass_takeover` with three of five seeds. The other two drew a one-way partition,
 and showed nothing. The CI test first had one of those, and now has seed 4. Omitted changes and partial groups were planted only in records.

@@ -132,3 +132,34 @@ On the starved machines the waits fall with a volume's rate, and often only the 
 Two runs cannot tell whether the missing window caused these. It stays, since it protects quiet volumes on a congested link. A better one must tell a queue that its own bytes form from a delay that they do not change.
 
 The 113 machines were not used, for the same reason as before.
+
+## The released code
+
+**Question.** After those runs, write-back on disk files regained its turns wherever syncs are no slower than it, and checkpoints changed. Is the queue in a slowdown still short?
+One machine has no such slowdowns, so the same 25 are needed.
+
+It was not. Twelve runs on another set of machines, which lost at most 3.0 cores. None had a wrong read or an error, and every volume healed.
+
+| Run | Program | Most operations at a device, worst second | Median host machine's p99 before the freeze, ms | Longest wait; of quiet volumes, s | Ejections without a fault |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 7a54eb70 | 126 | 262 | 5.2; 3.0 | 125 |
+| 2 | bb4060c | 71 | 85 | 0.7; 0.5 | 0 |
+| 3 | 7a54eb70 | 150 | 638 | 15.6; 1.9 | 202 |
+| 4 | Without those turns | 165 | 415 | 1.7; 1.7 | 0 |
+| 5 | The same | 125 | 133 | 1.3; 1.2 | 0 |
+| 6 | bb4060c | 122 | 128 | 0.9; 0.6 | 0 |
+| 7 | Without those turns | 157 | 503 | 1.9; 1.9 | 57 |
+| 8 | **That, and a base latency that rises slowly** | 94 | 105 | 0.7; 0.7 | 0 |
+| 9 | That, with 0.5 ms of queue and no large batches | 91 | 166 | 0.9; 0.9 | 0 |
+| 10 | **As run 8** | 88 | 149 | 1.7; 1.6 | 3 |
+| 11 | **As run 8** | 105 | 62 | 0.8; 0.8 | 0 |
+| 12 | **As run 8** | 113 | 220 | 1.5; 1.5 | 0 |
+
+Nearly all ejections were for hung writes, during a slowdown of the disk. **Wrong guess:** that the turns alone had caused them. Run 7 refuted that.
+
+The window's drain leaves the journal writes and one write-back of each disk at the device. It took their queue for base latency, and scaled its size up to keep its rate.
+The base latency now follows a rise below 50 ms over about 17 s, which is longer than a slowdown. In a unit test with 100 durable writes at the device, the mean queue fell from 223 operations to at most 124.
+Run 9 gained nothing further, so those two values stay.
+
+The turns stay removed, since two runs with them were the worst. That costs disk files at an IOPS limit: a quiet volume beside two closed loops waits 0.3 s on disks of 100 GiB, but 0.9-1.7 s on disks of 2 GiB, against 0.4 s with the turns.
+The slow rise was not measured together with the turns. Release 2.0.1 still had the shorter waits on these machines.

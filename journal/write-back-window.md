@@ -21,7 +21,7 @@ The interval grows with the base latency, and the size is scaled with it. After 
 
 The last row is 2.0.1's exception. But without it, a simulated raw device at its IOPS limit gave guests twice the goodput until the store was full, and a quiet volume's p99 rose from 75-166 ms to 675-1,398 ms.
 Disk files at an IOPS limit filled their store too, and an independent tester's quiet volumes waited 2.4-6.5 s instead of 0.2-0.4. So the exception holds for a file whose durable writes take at most 1.5 times as long as its write-back.
-That condition was added after the runs on 25 machines.
+[Later runs on 25 machines](fleet-density.md#the-released-code) removed that exception again, and made the base latency rise slowly.
 
 Raw devices have no such syncs, and keep the earlier bound. With the window, a guest beside a simulated target with a tenth of the capacity lost 21-39% against unbounded write-back, probably since the target looked faster and the guest was paced.
 
@@ -85,3 +85,6 @@ Under load, those waits ended only once the full journal had stopped the guests.
 
 An independent tester found a related stall on disk files at an IOPS limit: an undrained block whose hold had ended was queued behind the whole backlog. It now goes to the front.
 Alone, a version without the rest of its group cut the quiet volumes' longest wait from 2.4-6.5 s in 8 of 11 runs to 0.3-1.2 s in 6 of 6. Write-back's turns alone left 4.0 s in one of two.
+
+At full size, the variant still waits over 6 s when it follows another one. That is a second cause, and is open. In one traced run, no cache or checksum table was full. Reads waited up to 4.2 s in the scheduler
+of the server that had just had a random latency, on two disks at a device latency of 300 ms. Their windows admitted 70-600 reads for about 4 s after the step, and only then opened.

@@ -64,3 +64,14 @@ In `StoreTest.MetadataUpdatesOnAFailedDiskLeaveBoundedRetries`, 1,000 failed upd
 
 While the disk fails writes, a replica with 16 unapplied metadata mutations now gets no further one. The request waits for the next attempt and is refused if that fails, as a write does. A full journal already had that effect.
 A limit of one was not chosen, so that a short fault still ends with the last update applied.
+
+## After the last changes to write-back and checkpoints
+
+| First seed | Count | Failures |
+| --- | --- | --- |
+| 5400000000 | 30,000 | Three waits over 2 s, not traced. One false ejection: reads had waited almost 2 s for an attach, so its first write got only 180 ms. |
+| 5410000000 | 40,000 | Four waits over 2 s, not traced |
+| 5420000000, `--snapshots` | 8,000 | One retiring replica that stays, not traced. One snapshot without a copy in the layout, fixed as follows. |
+
+In seed 5420001356, moves followed each other faster than the backfills. To make room, a stale replica leaves the layout unless it has a snapshot's last copy. But a copy on a replica that had already left counted as another one,
+so the last readable copy left too, without any fault. Only copies in the layout count now. `SnapshotCatalogTest.CopyOutsideTheLayoutDoesNotReplaceTheLastSourceOfABackfill` failed before.
