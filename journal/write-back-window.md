@@ -88,3 +88,13 @@ Alone, a version without the rest of its group cut the quiet volumes' longest wa
 
 At full size, the variant still waits over 6 s when it follows another one. That is a second cause, and is open. In one traced run, no cache or checksum table was full. Reads waited up to 4.2 s in the scheduler
 of the server that had just had a random latency, on two disks at a device latency of 300 ms. Their windows admitted 70-600 reads for about 4 s after the step, and only then opened.
+
+## Windows that miss the step
+
+Three full runs logged the read windows of that server. In each, two to five of the 24 had seen 300 ms without a completion, but took only 0-100 ms of it for base latency: another window had just published a completion
+with a lower base latency. Those windows counted the rest as a queue, and shrank from about 200 reads to under 30. A unit test shows that a probe can be that completion; the logs do not name it.
+
+**Wrong guess.** The earlier random latency was the suspect, but a simulation of 24 read windows with that history waited at most 0.33 s in 120 runs.
+
+[Sharing the silence](../experiments/shared_silence/README.md) left at most one such window per run, which had discounted its own silence because its operations had started together. The simulator's grids missed 1 of 324, 0 of 280 and 3 of 14 cases with it.
+But the longest waits were 6.0, 6.2 and 2.9 s, against 5.4, 6.4 and 4.4. The second run had no saturated read window on that server, so at least one more cause remains. The patch is not in the product.

@@ -19,6 +19,8 @@ OPEN_BUGS = [
      "goodput collapses when guests overload a core that hosts and servers share"),
     ("replica_test", "BackgroundLimiterTest.DISABLED_DiskSlowsDownBetweenBandwidthChecks",
      "without disk_bandwidth, a resync exceeds 20% of a disk that slows down suddenly, for up to 2 s"),
+    ("replica_test", "DeviceModelTest.DISABLED_ProbeOfAnotherDiskHidesNoStepOfTheLatency",
+     "a window takes a step of the latency for a queue if another disk's probe completes first"),
     ("replica_test", "MergeBudgetTest.DISABLED_ResyncHasPriorityOverMerge",
      "the merge of a deleted snapshot takes most of the budget from a resync of small blocks"),
     ("mirror_test", "DeepSnapshotScenario.DISABLED_ReadsThroughManyLayersStayWithinBackgroundLimit",

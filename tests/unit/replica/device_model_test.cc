@@ -36,6 +36,19 @@ class DeviceWindowScenario {
     return window_.IsSaturated();
   }
 
+  // The latency steps to 300 ms. A probe of another disk completes just before this window's first batch.
+  bool IsSaturatedAfterAStepBesideAProbe() {
+    CongestionWindow other_window(clock_, shared_queue_, /*disk_count=*/2);
+    const CongestionWindow::Operation probe = other_window.StartOperation(0);
+    scheduler_.RunFor(1ms);
+    other_window.StartOperation(200 * kOperationCost);  // A nearly idle server has no queue.
+    const Batch batch = StartBatch();
+    scheduler_.RunFor(299ms);
+    other_window.FinishOperation(probe);
+    FinishBatch(batch, 1ms);
+    return window_.IsSaturated();
+  }
+
  private:
   using Batch = std::vector<CongestionWindow::Operation>;
 
@@ -67,6 +80,11 @@ TEST(DeviceModelTest, BatchesWithRisingLatencyAreAQueue) {
 TEST(DeviceModelTest, PausesOfTheThreadAreNoLastingQueueAtALongLatency) {
   EXPECT_FALSE(DeviceWindowScenario().IsSaturatedAfterLateCompletions(60ms, 2));
   EXPECT_FALSE(DeviceWindowScenario().IsSaturatedAfterLateCompletions(100ms, 3));
+}
+
+// An open bug. tests/integration/overload/test_open_overload_bugs.py runs it as an expected failure.
+TEST(DeviceModelTest, DISABLED_ProbeOfAnotherDiskHidesNoStepOfTheLatency) {
+  EXPECT_FALSE(DeviceWindowScenario().IsSaturatedAfterAStepBesideAProbe());
 }
 
 TEST(DeviceModelTest, OnlyRepeatedDelaysAreLag) {
