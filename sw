@@ -5,7 +5,7 @@ cd "$(dirname "$(readlink -f "$0")")"
 
 readonly PYTHON=/usr/bin/python3 # The interpreter that sees Debian's packages.
 readonly TEST_STAGES=(lint unit integration isolated openstack tidy asan tsan fuzz)
-readonly RELEASED_COMMITS=(4ed11a3 da9f91e bb4060c)
+readonly RELEASED_COMMITS=(4ed11a3 da9f91e bb4060c b5a58bc9)
 readonly REPORT_DIRECTORY=$PWD/build/test-reports
 CORE_COUNT=$(nproc)
 readonly CORE_COUNT

@@ -68,7 +68,7 @@ def refuse_operation(operation: str) -> NoReturn:
 class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
     """Keeps no state: each Cinder volume or snapshot is Sidewinder's of the same name."""
 
-    VERSION = "3.0.0"
+    VERSION = "3.1.0"
 
     def __init__(self, *arguments: object, **options: object) -> None:
         super().__init__(*arguments, **options)

@@ -14,7 +14,7 @@ def describe_volumes(cluster):
             for name, volume in cluster.list_volumes().items()}
 
 
-@pytest.mark.parametrize("commit", ["4ed11a3", "da9f91e", "bb4060c"])
+@pytest.mark.parametrize("commit", ["4ed11a3", "da9f91e", "bb4060c", "b5a58bc9"])
 def test_volumes_of_a_release_survive_the_upgrade_and_the_loss_of_etcd(start_cluster, commit):
     cluster = start_cluster(executable=get_released_executable(commit), servers=3, disks_per_server=1)
     contents = {name: bytearray(os.urandom(1 << 20)) for name in ("attached", "detached")}
