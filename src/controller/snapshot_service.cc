@@ -1,4 +1,5 @@
 #include "controller/admin_call.h"
+#include "controller/operations/revert_operations.h"
 #include "controller/operations/snapshot_exports.h"
 #include "controller/operations/snapshot_groups.h"
 #include "controller/operations/snapshot_operations.h"

@@ -150,32 +150,6 @@ void UpdateCatalogListings(pb::VolumeRecord& volume, const ReplicaListings& list
   std::ranges::sort(entries, {}, &pb::SnapshotCatalog::Listing::replica_id);
 }
 
-// Only etcd and the labels count, since a host must not be able to order a revert.
-void AdoptRevert(const pb::VolumeRecord& stored, const FoundVolume& found, pb::VolumeRecord& rebuilt,
-                 uint64_t unix_milliseconds) {
-  const bool is_label_later = found.latest_label.layout_revision() > stored.layout().revision();
-  SnapshotId snapshot_id =
-      is_label_later ? found.latest_label.revert_snapshot_id() : stored.layout().revert_snapshot_id();
-  // No guest is attached until a revert has ended.
-  if (!rebuilt.is_repair() && found.FindServingAttachment(rebuilt.owner_host()) != nullptr) snapshot_id = 0;
-  rebuilt.mutable_layout()->set_revert_snapshot_id(snapshot_id);
-  if (snapshot_id == 0 && !rebuilt.has_catalog()) return;
-  pb::SnapshotCatalog& catalog = *rebuilt.mutable_catalog();
-  catalog.set_revert_snapshot_id(snapshot_id);
-  catalog.clear_revert_error();
-  if (snapshot_id != 0) {
-    catalog.clear_revert_label_replica_ids();
-    rebuilt.mutable_session()->clear_unwritten_assignment_sequence();
-    ApplyDetachRequest(rebuilt, /*host=*/"", /*request_id=*/0, unix_milliseconds);
-    return;
-  }
-  for (const auto& [replica_id, replica] : found.replicas) {
-    if (replica.label.revert_snapshot_id() == 0) continue;
-    SetIdPresent(*catalog.mutable_revert_label_replica_ids(), replica_id, true);
-    if (GetGuestHost(rebuilt).empty()) catalog.set_revert_snapshot_id(replica.label.revert_snapshot_id());
-  }
-}
-
 }  // namespace
 
 bool IsSnapshotExpired(const pb::SnapshotRecord& snapshot, uint64_t unix_milliseconds) {
@@ -207,17 +181,6 @@ void DescribeCatalog(const pb::VolumeRecord& volume, pb::admin::Volume& descript
       description.set_revert_snapshot(snapshot.name());
   }
   description.set_revert_error(volume.catalog().revert_error());
-}
-
-absl::Status CheckNotReverting(const pb::VolumeRecord& volume) {
-  if (!IsBeingReverted(volume)) return absl::OkStatus();
-  const std::string& error = volume.catalog().revert_error();
-  return absl::FailedPreconditionError(
-      error.empty()
-          ? fmt::format("volume {0} is being reverted; run `sidewinder volume wait {0}` first",
-                        volume.layout().name())
-          : fmt::format("volume {} is partly reverted ({}); repeat the revert, or choose another snapshot",
-                        volume.layout().name(), error));
 }
 
 absl::Status CheckNoSnapshots(const pb::VolumeRecord& volume) {
@@ -311,47 +274,6 @@ void DropSnapshotTombstones(pb::VolumeRecord& volume, const ReplicaListings& lis
   const int previous_count = deleted_ids.size();
   EraseEntriesIf(deleted_ids, [&](SnapshotId snapshot_id) { return !stored_ids.contains(snapshot_id); });
   if (deleted_ids.size() != previous_count) RaiseLayoutRevision(volume, unix_milliseconds);
-}
-
-absl::Status BeginRevert(pb::VolumeRecord& volume, SnapshotId snapshot_id, uint64_t unix_milliseconds) {
-  if (const std::string host = GetGuestHost(volume); !host.empty()) {
-    return absl::FailedPreconditionError(
-        fmt::format("volume {} is attached to {}; detach it first", volume.layout().name(), host));
-  }
-  pb::SnapshotCatalog& catalog = *volume.mutable_catalog();
-  if (std::ranges::any_of(catalog.snapshots(), IsSnapshotPending)) {
-    return absl::FailedPreconditionError(fmt::format(
-        "a snapshot of volume {} is being created; wait until that has ended", volume.layout().name()));
-  }
-  catalog.set_revert_snapshot_id(snapshot_id);
-  catalog.clear_revert_error();
-  catalog.clear_revert_label_replica_ids();
-  volume.mutable_layout()->set_revert_snapshot_id(snapshot_id);
-  volume.mutable_session()->clear_unwritten_assignment_sequence();  // Its repair attachment writes.
-  RaiseLayoutRevision(volume, unix_milliseconds);
-  return absl::OkStatus();
-}
-
-void FinishRevertCopy(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
-  volume.mutable_layout()->clear_revert_snapshot_id();
-  for (const pb::ReplicaLocation& replica : volume.layout().replicas())
-    volume.mutable_catalog()->add_revert_label_replica_ids(replica.replica_id());
-  RaiseLayoutRevision(volume, unix_milliseconds);
-}
-
-// A restore of etcd would repeat a revert that the latest label names, over whatever a guest has written
-// since.
-void RecordRevertLabels(pb::VolumeRecord& volume, const IdList& labelled_ids) {
-  if (volume.layout().revert_snapshot_id() != 0) return;
-  IdList& replica_ids = *volume.mutable_catalog()->mutable_revert_label_replica_ids();
-  EraseEntriesIf(replica_ids, [&](ReplicaId replica_id) {
-    return ContainsId(labelled_ids, replica_id) || FindReplica(volume, replica_id) == nullptr;
-  });
-  const auto is_member = [&](ReplicaId replica_id) {
-    return IsInSync(volume.membership(), replica_id) &&
-           !ContainsId(volume.layout().lost_replica_ids(), replica_id);
-  };
-  if (std::ranges::none_of(replica_ids, is_member)) volume.mutable_catalog()->clear_revert_snapshot_id();
 }
 
 void AdoptSnapshots(const pb::VolumeRecord& stored, const FoundVolume& found, pb::VolumeRecord& rebuilt,

@@ -5,6 +5,7 @@
 #include "absl/functional/function_ref.h"
 #include "base/time.h"
 #include "policy/found_volume.h"
+#include "policy/revert.h"
 #include "policy/topology.h"
 #include "proto/admin.pb.h"
 
@@ -25,9 +26,6 @@ inline bool IsSnapshotVisible(const pb::SnapshotRecord& snapshot) {
   return snapshot.snapshot_id() != 0 && !snapshot.name().empty() && snapshot.group_request_id() == 0;
 }
 inline bool IsSnapshotPending(const pb::SnapshotRecord& snapshot) { return snapshot.snapshot_id() == 0; }
-inline bool IsBeingReverted(const pb::VolumeRecord& volume) {
-  return volume.catalog().revert_snapshot_id() != 0;
-}
 // True if the volume's owner and servers must support snapshots.
 inline bool UsesSnapshots(const pb::VolumeRecord& volume) { return !volume.catalog().snapshots().empty(); }
 
@@ -40,8 +38,7 @@ const pb::SnapshotRecord* FindSnapshotByRequest(const pb::VolumeRecord& volume, 
 // Sets the fields about snapshots and the revert.
 void DescribeCatalog(const pb::VolumeRecord& volume, pb::admin::Volume& description);
 
-// Both return FailedPrecondition with the corrective action.
-absl::Status CheckNotReverting(const pb::VolumeRecord& volume);
+// Returns FailedPrecondition with the corrective action.
 absl::Status CheckNoSnapshots(const pb::VolumeRecord& volume);
 
 // Adds a pending snapshot. An empty `name` makes it hidden.
@@ -66,12 +63,6 @@ void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& list
 // `listings` were read.
 void DropSnapshotTombstones(pb::VolumeRecord& volume, const ReplicaListings& listings,
                             uint64_t unix_milliseconds);
-
-// A revert has three steps: the copy, the removal of its target from the labels, and its end.
-absl::Status BeginRevert(pb::VolumeRecord& volume, SnapshotId snapshot_id, uint64_t unix_milliseconds);
-void FinishRevertCopy(pb::VolumeRecord& volume, uint64_t unix_milliseconds);
-// `labelled_ids` have stored a label of `volume` since FinishRevertCopy.
-void RecordRevertLabels(pb::VolumeRecord& volume, const IdList& labelled_ids);
 
 // After a restore of etcd: gives `rebuilt`, which was derived from `stored`, the snapshots and the revert
 // that the servers hold.

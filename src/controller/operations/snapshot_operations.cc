@@ -28,27 +28,6 @@ pb::Event MakeSnapshotEvent(const ControllerContext& context, const char* kind,
       {.kind = kind, .volume = request.name(), .detail = request.snapshot(), .actor = context.actor});
 }
 
-absl::Status CheckControllersSupportSnapshots(const FleetIndex& index) {
-  for (const auto& [name, controller] : index.controllers()) {
-    if (controller.record.supports_snapshots()) continue;
-    return absl::FailedPreconditionError(
-        fmt::format("controller {} runs a release without snapshots; upgrade every controller first", name));
-  }
-  return absl::OkStatus();
-}
-
-// The leader detaches the volume once it has no pending snapshot and the owner is idle.
-absl::Status AssignSnapshotOwner(const ControllerContext& context, pb::VolumeRecord& volume) {
-  if (!volume.owner_host().empty()) return absl::OkStatus();
-  const std::optional<std::string> host = context.cache.ReadIndex([&](const FleetIndex& index) {
-    return Placer(index.topology(), context.policy.overcommit_ratio, GetThreadRandom())
-        .ChooseRepairHost(volume);
-  });
-  if (host) return AssignHost(volume, *host, AttachKind::kRepair, GetUnixMilliseconds());
-  return absl::FailedPreconditionError(fmt::format(
-      "no host that supports snapshots is up to open the detached volume {}", volume.layout().name()));
-}
-
 // Runs once the request is stored, so that of any two concurrent requests at least one counts the other.
 absl::Status CheckSpaceOfAllCuts(const ControllerContext& context, const pb::VolumeRecord& volume) {
   if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
@@ -103,6 +82,26 @@ std::string MakePageToken(const admin::Snapshot& snapshot) {
 }
 
 }  // namespace
+
+absl::Status CheckControllersSupportSnapshots(const FleetIndex& index) {
+  for (const auto& [name, controller] : index.controllers()) {
+    if (controller.record.supports_snapshots()) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("controller {} runs a release without snapshots; upgrade every controller first", name));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AssignSnapshotOwner(const ControllerContext& context, pb::VolumeRecord& volume) {
+  if (!volume.owner_host().empty()) return absl::OkStatus();
+  const std::optional<std::string> host = context.cache.ReadIndex([&](const FleetIndex& index) {
+    return Placer(index.topology(), context.policy.overcommit_ratio, GetThreadRandom())
+        .ChooseRepairHost(volume);
+  });
+  if (host) return AssignHost(volume, *host, AttachKind::kRepair, GetUnixMilliseconds());
+  return absl::FailedPreconditionError(fmt::format(
+      "no host that supports snapshots is up to open the detached volume {}", volume.layout().name()));
+}
 
 absl::Status StoreSnapshotRequest(const ControllerContext& context, const admin::SnapshotRequest& request,
                                   pb::VolumeRecord& volume, Transaction&) {
@@ -227,33 +226,6 @@ absl::Status DeleteSnapshot(const ControllerContext& context, const admin::Snaps
     return RemoveNamedSnapshot(volume, request.snapshot(), GetUnixMilliseconds());
   };
   return ChangeLayout(context, request.name(), request.request_id(), remove).status();
-}
-
-absl::StatusOr<admin::Snapshot> RevertSnapshot(const ControllerContext& context,
-                                               const admin::SnapshotRequest& request) {
-  WaitForAudits(context, request.name());
-  const auto begin_revert = [&](pb::VolumeRecord& volume, Transaction& transaction) -> absl::Status {
-    SW_ASSIGN_OR_RETURN(const pb::SnapshotRecord* snapshot, FindSnapshotByName(volume, request.snapshot()));
-    SW_RETURN_IF_ERROR(BeginRevert(volume, snapshot->snapshot_id(), GetUnixMilliseconds()));
-    SW_RETURN_IF_ERROR(context.cache.ReadIndex([&](const FleetIndex& index) {
-      SW_RETURN_IF_ERROR(CheckControllersSupportSnapshots(index));
-      const auto copies = ListAvailableCopies(volume, *snapshot, index.topology());
-      if (!copies.empty() && FindReplica(volume, copies.front()->replica_id()) != nullptr)
-        return absl::OkStatus();
-      return absl::FailedPreconditionError(
-          fmt::format("no available replica has snapshot {}@{}", request.name(), request.snapshot()));
-    }));
-    transaction.events.push_back(MakeSnapshotEvent(context, "revert_started", request));
-    return AssignSnapshotOwner(context, volume);
-  };
-  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
-                      ChangeLayout(context, request.name(), request.request_id(), begin_revert));
-  // Only a label keeps a restore of etcd from dropping the revert.
-  if (IsBeingReverted(volume) && LabelReplicas(context, volume).empty()) {
-    return absl::UnavailableError(
-        fmt::format("volume {} is being reverted, but none of its servers has stored that", request.name()));
-  }
-  return DescribeNamedSnapshot(context, volume, request.snapshot());
 }
 
 absl::StatusOr<admin::Snapshot> GetSnapshot(const ControllerContext& context,

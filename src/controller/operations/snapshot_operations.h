@@ -14,12 +14,14 @@ inline constexpr Duration kSnapshotRetryInterval = 100ms;
 absl::StatusOr<pb::admin::Snapshot> CreateSnapshot(const ControllerContext& context,
                                                    const pb::admin::SnapshotRequest& request);
 absl::Status DeleteSnapshot(const ControllerContext& context, const pb::admin::SnapshotRequest& request);
-absl::StatusOr<pb::admin::Snapshot> RevertSnapshot(const ControllerContext& context,
-                                                   const pb::admin::SnapshotRequest& request);
 absl::StatusOr<pb::admin::Snapshot> GetSnapshot(const ControllerContext& context,
                                                 const pb::admin::SnapshotRequest& request);
 absl::StatusOr<pb::admin::ListSnapshotsReply> ListSnapshots(const ControllerContext& context,
                                                             const pb::admin::ListSnapshotsRequest& request);
+
+absl::Status CheckControllersSupportSnapshots(const FleetIndex& index);
+// Gives a volume without an owner one. The leader detaches it once it has no pending snapshot and is idle.
+absl::Status AssignSnapshotOwner(const ControllerContext& context, pb::VolumeRecord& volume);
 
 // Adds the pending snapshot of `request` unless it is refused, and gives a volume without an owner one.
 absl::Status StoreSnapshotRequest(const ControllerContext& context, const pb::admin::SnapshotRequest& request,
