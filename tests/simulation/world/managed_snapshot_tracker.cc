@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "controller/operations/revert_operations.h"
 #include "controller/operations/snapshot_operations.h"
 
 namespace sidewinder {

@@ -1,4 +1,5 @@
 #include "controller/operations/attachment_operations.h"
+#include "controller/operations/revert_operations.h"
 #include "controller/operations/snapshot_operations.h"
 #include "controller/operations/volume_operations.h"
 #include "policy/snapshot_health.h"
