@@ -154,7 +154,7 @@ Two had one cause: a record described a process, and outlived that process's use
 | --- | --- | --- |
 | A volume alternates between VMs on its owner and its standby. | The stored `WritingVm` outlives an unplug, so the next plug looks like a resumed source. | Only a reconnect inherits the record. A new use deletes it. |
 | A migrated VM plugs a volume from its command line again, beside another VM. | `-incoming` and the socket stay in the command line. | The registry's file lists incoming VMs that have unplugged the disk, and they count as hot plugs from then on. |
-| A vhost-user disk is unplugged while the daemon is down, and another VM on that host writes. | The first VM counts as absent. | Not built, and in [Known issues](../docs/known-issues.md). No daemon sees that use end, so the proxy would have to record it. |
+| A vhost-user disk is unplugged while the daemon is down, and another VM on that host writes. | The first VM counts as absent. | Not built, and in [Known issues](../README.md#known-issues). No daemon sees that use end, so the proxy would have to record it. |
 
 The refusal on the other host has a cost: a terminated destination whose write is held stays connected, so by that rule no VM boots on the owner until it is killed or its host is detached.
 

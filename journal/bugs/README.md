@@ -1,6 +1,6 @@
 # Bugs
 
-Each file covers one bug: its finder, symptom, cause, fix and test. [Known issues](../../docs/known-issues.md) lists those that are open.
+Each file covers one bug: its finder, symptom, cause, fix and test. [Known issues](../../README.md#known-issues) lists those that are open.
 
 ## Overload and ejection
 

@@ -111,7 +111,7 @@ TEST_F(ChecksumSweepTest, MountContinuesTheSmallLogInTheLargeOne) {
   }
 }
 
-// An open bug; see docs/known-issues.md. More pages are unreadable than the spare blocks and the log can
+// An open bug; see README.md. More pages are unreadable than the spare blocks and the log can
 // take.
 TEST(UnreadableChecksumTableTest, DISABLED_WritesContinueWithoutSpareBlocks) {
   constexpr ReplicaId kReplicaId = 7;
