@@ -5,8 +5,13 @@ While the bug is open, the case has the mark known_bug. A case that measures tim
 mark `pytest.mark.isolated`.
 """
 
+import re
 import subprocess
+import tempfile
 import time
+from dataclasses import dataclass
+from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 
@@ -19,25 +24,69 @@ GIB = 1 << 30
 
 
 class PromiseViolation(AssertionError):
-    """The product misbehaved, as opposed to the test's setup."""
+    """The product misbehaved, as opposed to the test's setup. Each argument describes one failed check."""
+
+    def __str__(self):
+        return "\n".join(map(str, self.args))
 
 
 def check_promise(condition, message):
-    if not condition:
-        raise PromiseViolation(message)
+    check_promises((condition, message))
 
 
-def known_bug(reason):
-    """Marks an open bug's test. Only PromiseViolation is expected; a pass is allowed, as a race can hide."""
-    return pytest.mark.xfail(reason=reason, raises=PromiseViolation, strict=False)
+def check_promises(*checks):
+    """Takes pairs of a condition and a message. Reports all failures, so that a known one hides no other."""
+    if messages := [message for condition, message in checks if not condition]:
+        raise PromiseViolation(*messages)
+
+
+@dataclass
+class KnownFailure:
+    patterns: tuple
+    bounds: dict
+
+    def is_known_message(self, message):
+        matches = (re.fullmatch(pattern, str(message), re.DOTALL) for pattern in self.patterns)
+        return any(match and all(self.bounds[name][0] <= float(value) <= self.bounds[name][1]
+                                 for name, value in match.groupdict().items()) for match in matches)
+
+    def list_unknown_messages(self, violation):
+        return [message for message in violation.args if not self.is_known_message(message)]
+
+
+def known_bug(reason, pattern, *further_patterns, is_race=False, **bounds):
+    """Marks the test of an open bug as an expected failure.
+
+    Each message of the test's PromiseViolation must match a pattern in full. Each named group of a pattern is
+    a number, and `bounds` gives its (minimum, maximum). Any other failure fails the test, and so does a pass
+    unless `is_race` is set. conftest.py applies the patterns.
+    """
+    patterns = (pattern, *further_patterns)
+    group_names = {name for entry in patterns for name in re.compile(entry).groupindex}
+    assert group_names == set(bounds), f"group_names={group_names} differ from the names of bounds={bounds}"
+    return pytest.mark.xfail(reason=reason, raises=PromiseViolation, strict=not is_race,
+                             known_failure=KnownFailure(patterns, bounds))
 
 
 def run_disabled_test(program, test_name):
-    """Runs one disabled GoogleTest case of `program`. Its failure raises PromiseViolation."""
-    result = subprocess.run([BUILD_DIRECTORY / "bin" / program, "--gtest_also_run_disabled_tests",
-                             f"--gtest_filter={test_name}"], capture_output=True, text=True)
-    assert "1 test from 1 test suite ran" in result.stdout
-    check_promise(result.returncode == 0, result.stdout)
+    """Runs one disabled GoogleTest case of `program`.
+
+    Raises PromiseViolation with one message per failed assertion, on one line and without its source
+    location. A crash raises AssertionError.
+    """
+    with tempfile.TemporaryDirectory() as directory:
+        report_path = Path(directory) / "report.xml"
+        result = subprocess.run([BUILD_DIRECTORY / "bin" / program, "--gtest_also_run_disabled_tests",
+                                 f"--gtest_filter={test_name}", f"--gtest_output=xml:{report_path}"],
+                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace")
+        print(result.stdout)
+        assert report_path.exists(), f"{program} wrote no report: returncode={result.returncode}"
+        cases = ElementTree.parse(report_path).findall(".//testcase[@result='completed']")
+    assert len(cases) == 1, f"test_name={test_name} ran {len(cases)} tests, expected 1"
+    messages = [" ".join(failure.text.partition("\n")[2].split()) for failure in cases[0].iter("failure")]
+    assert result.returncode == int(bool(messages)), f"returncode={result.returncode} messages={messages}"
+    if messages:
+        raise PromiseViolation(*messages)
 
 
 def wait_for_promise(predicate, description, timeout=60):

@@ -12,10 +12,21 @@ from scripted_clients import attach_volume
 CLUSTERS_KEY = pytest.StashKey[list]()
 
 
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item):
-    """Saves the node logs of a failed test before its clusters are deleted."""
+def reject_unknown_failure(item, report, violation):
+    """Turns an expected failure into a failure unless `violation` matches the test's known_bug mark."""
+    known_failure = item.get_closest_marker("xfail").kwargs["known_failure"]
+    if messages := known_failure.list_unknown_messages(violation):
+        report.outcome = "failed"
+        del report.wasxfail
+        report.sections.append(("not the known failure", "\n".join(map(str, [*messages, known_failure]))))
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item, call):
+    """Checks an expected failure, and saves a failed test's node logs before its clusters are deleted."""
     report = (yield).get_result()
+    if call.excinfo and hasattr(report, "wasxfail"):
+        reject_unknown_failure(item, report, call.excinfo.value)
     if report.failed:
         for index, cluster in enumerate(item.stash.get(CLUSTERS_KEY, [])):
             log_directory = BUILD_DIRECTORY / "test-logs" / re.sub(r"\W", "_", f"{item.name}_{index}")

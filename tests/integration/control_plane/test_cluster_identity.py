@@ -345,7 +345,8 @@ def test_empty_etcd_takes_no_id_while_the_nodes_disagree(start_written_cluster, 
     assert "FOREIGN_NODE" not in list_check_codes(cluster)
 
 
-@known_bug("a foreign node without another controller is indistinguishable from the cluster's own")
+@known_bug("a foreign node without another controller is indistinguishable from the cluster's own",
+           r"etcd took the foreign cluster_id=\S+")
 def test_empty_etcd_takes_no_foreign_id_while_its_nodes_are_down(start_written_cluster, start_daemon):
     cluster = start_written_cluster(transport="plaintext")
     foreign = start_written_cluster(NEW_DATA, transport="plaintext")
@@ -360,7 +361,8 @@ def test_empty_etcd_takes_no_foreign_id_while_its_nodes_are_down(start_written_c
     check_promise(get_cluster_id(cluster) != foreign_id, f"etcd took the foreign cluster_id={foreign_id}")
 
 
-@known_bug("an empty etcd with only new servers is indistinguishable from a new cluster")
+@known_bug("an empty etcd with only new servers is indistinguishable from a new cluster",
+           r"etcd has cluster_id=\S+, expected \S+")
 def test_new_servers_create_no_id_in_an_empty_etcd(start_written_cluster):
     cluster = start_written_cluster()
     expected_id = get_cluster_id(cluster)

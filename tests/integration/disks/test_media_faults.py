@@ -142,7 +142,9 @@ def test_unreadable_checksum_pages_do_not_stop_the_writes_of_a_disk_without_spar
     check_writes_under_unreadable_checksum_pages(volume)
 
 
-@known_bug("without a spare block, only the checksum log can keep the changes of an unreadable page")
+@known_bug("without a spare block, only the checksum log can keep the changes of an unreadable page",
+           r".* harness.Write\(.* INTERNAL: page_count=\d+ checksum pages are unreadable .* "
+           r"offset=(?P<offset>\d+)", offset=(20 << 30, 40 << 30))
 def test_gigabytes_of_writes_under_unreadable_checksum_pages():
     run_disabled_test("store_test", "UnreadableChecksumTableTest.DISABLED_WritesContinueWithoutSpareBlocks")
 

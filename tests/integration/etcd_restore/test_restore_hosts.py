@@ -90,7 +90,8 @@ def test_failed_takeover_keeps_the_awaited_owner(start_cluster):
 
 @pytest.mark.parametrize("server_count, is_restored", [
     (2, False), (3, True),
-    pytest.param(2, True, marks=known_bug("one of two servers cannot rule out a lost declaration of loss"))])
+    pytest.param(2, True, marks=known_bug("one of two servers cannot rule out a lost declaration of loss",
+                                          ".* until vol0 is verified"))])
 def test_serving_owner_is_verified_if_no_revision_is_lost(start_cluster, server_count, is_restored):
     cluster = start_cluster(servers=server_count)
     uri = create_written_volume(cluster, OLD_DATA)
@@ -181,7 +182,9 @@ def test_standby_and_limits_survive_a_reboot_of_the_owner(start_cluster):
 
 
 @pytest.mark.parametrize("host_fault", [
-    None, "kill", pytest.param("power-loss", marks=known_bug("no node has a trace of the detach"))])
+    None, "kill",
+    pytest.param("power-loss", marks=known_bug("no node has a trace of the detach",
+                                               "vol0 is attached again"))])
 def test_detach_that_the_surviving_server_missed_is_kept(start_cluster, host_fault):
     cluster = start_cluster(servers=3)
     cluster.create_volume("vol0", "64M", ("server0", "server1"))

@@ -193,7 +193,8 @@ def test_volume_that_waits_for_a_server_can_be_deleted_for_good(start_cluster):
 
 @pytest.mark.parametrize("fault, replaced_servers", [
     ("power-loss", ["server1"]), ("stop", ["server0", "server1"]),
-    pytest.param("power-loss", ["server0", "server1"], marks=known_bug("the reboots erase the deletion"))])
+    pytest.param("power-loss", ["server0", "server1"], marks=known_bug("the reboots erase the deletion",
+                                                                       "the deleted volume has returned"))])
 def test_deleted_volume_stays_deleted_after_its_disk_is_replaced(start_cluster, fault, replaced_servers):
     cluster = start_cluster(servers=3, disks_per_server=1, enable_power_loss=True)
     create_written_volume(cluster, OLD_DATA)

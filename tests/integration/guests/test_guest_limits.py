@@ -5,7 +5,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from case_helpers import MIB, check_promise, known_bug
+from case_helpers import MIB, check_promise, known_bug, wait_for_promise
 from scripted_clients import BLOCK_SIZE, MAX_WAIT, RawNbdClient, ScriptedGuest, attach_volume
 
 
@@ -78,9 +78,13 @@ def test_restart_with_many_volumes_on_one_core_opens_all(start_cluster):
         check_promise(time.monotonic() < progress_time + 30, f"unopened_count={unopened_count} for 30 s")
 
 
-@known_bug("300 volumes need more than 2 s of CPU time to open")
+@known_bug("300 volumes need more than 2 s of CPU time to open",
+           r"unopened_count=\d+ open_seconds=(?P<open_seconds>\S+)", open_seconds=(2, 30), is_race=True)
 def test_restart_with_many_volumes_on_one_core_meets_the_wait_limit(start_cluster):
     count_unopened_volumes = restart_host_with_many_volumes_on_one_core(start_cluster)
+    start_time = time.monotonic()
     time.sleep(MAX_WAIT)
     unopened_count = count_unopened_volumes()
-    check_promise(unopened_count == 0, f"unopened_count={unopened_count}")
+    wait_for_promise(lambda: count_unopened_volumes() == 0, "all volumes are open")
+    check_promise(unopened_count == 0,
+                  f"unopened_count={unopened_count} open_seconds={time.monotonic() - start_time:.1f}")

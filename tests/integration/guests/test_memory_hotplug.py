@@ -45,7 +45,8 @@ def test_replugged_disk_uses_the_memory_that_replaced_a_dimm(start_cluster, exit
         check_promise(client.read_data(MIB) == NEW_DATA, "the write stored the removed DIMM's bytes")
 
 
-@known_bug("no daemon has seen the VM close its connection, so the other host's write revokes the process")
+@known_bug("no daemon has seen the VM close its connection, so the other host's write revokes the process",
+           "the host refuses the new device: .*vhost_backend_init failed: Protocol error.*")
 def test_disk_that_was_unplugged_after_its_detach_can_be_plugged_again(start_cluster, exit_stack):
     cluster = start_cluster(servers=2, hosts=2)
     for name in ("vol0", "vol1"):

@@ -201,7 +201,9 @@ def test_libblkio_client(cluster):
 
 
 @pytest.mark.parametrize("qemu_version", [
-    "10.0", pytest.param("7.2", marks=known_bug("QEMU 7.2 reports only a change of the size that it read"))])
+    "10.0",
+    pytest.param("7.2", marks=known_bug("QEMU 7.2 reports only a change of the size that it read",
+                                        ".* until the guest is notified"))])
 def test_restored_guest_sees_a_resize_since_its_save(cluster, exit_stack, qemu_version):
     options = {"command": unpack_qemu("trixie")} if qemu_version == "10.0" else {}
     cluster.create_volume("vol0", "1G")

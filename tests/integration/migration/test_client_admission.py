@@ -91,7 +91,7 @@ def test_write_on_the_former_standby_refuses_the_vm(cluster, exit_stack, is_writ
         check_new_data_remains(client, duration=1)
 
 
-@known_bug("only a detach report proves that a host has not written")
+@known_bug("only a detach report proves that a host has not written", "the only VM hangs")
 def test_vm_continues_on_the_standby_of_an_unused_host(cluster, exit_stack):
     guest, _ = start_guest_with_standby(cluster, exit_stack)
     cluster.run("volume", "detach", "vol0", "--host", "host0")

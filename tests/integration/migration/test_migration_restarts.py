@@ -73,7 +73,8 @@ def test_request_runs_after_an_outage_that_covers_the_detach_of_the_source(clust
 
 
 @pytest.mark.parametrize("kills_proxy", [
-    False, pytest.param(True, marks=known_bug("a reconnected idle guest looks like a stopped source"))])
+    False, pytest.param(True, marks=known_bug("a reconnected idle guest looks like a stopped source",
+                                              "the write hangs", is_race=True))])
 def test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down(cluster, source, destination,
                                                                             kills_proxy):
     source.migrate_to(destination, cluster.directory)
@@ -93,7 +94,8 @@ def test_request_runs_after_a_forced_detach_of_a_standby_whose_peer_is_down(clus
 
 
 @pytest.mark.parametrize("kills_proxy", [
-    False, pytest.param(True, marks=known_bug("a stopped source's replay opens a log that is never read"))])
+    False, pytest.param(True, marks=known_bug("a stopped source's replay opens a log that is never read",
+                                              "the destination blocks"))])
 def test_paused_destination_resumes_after_its_source_replays(cluster, exit_stack, attachments, source,
                                                              kills_proxy):
     destination = ScriptedGuest(exit_stack, attachments[1], "vhost-user", "-incoming", "defer", "-S")
@@ -131,7 +133,8 @@ def stop_source_daemon_after_logged_read(cluster, source, destination, stops_des
         kill_proxies(cluster)
 
 
-@known_bug("only the source's daemon can tell the destination that the dirty log was not lost")
+@known_bug("only the source's daemon can tell the destination that the dirty log was not lost",
+           "the destination blocks")
 def test_migration_ends_while_source_daemon_is_down(cluster, source, destination):
     stop_source_daemon_after_logged_read(cluster, source, destination)
     source.run_qmp("migrate-set-parameters", **{"max-bandwidth": GIB})
@@ -140,7 +143,8 @@ def test_migration_ends_while_source_daemon_is_down(cluster, source, destination
     check_promise(destination.read_buffer(1) == NEW_DATA, "the read's buffer has its earlier content")
 
 
-@known_bug("a paused destination sends no message before its resume, when the source may be gone")
+@known_bug("a paused destination sends no message before its resume, when the source may be gone",
+           "the only remaining QEMU blocks")
 def test_paused_guest_resumes_after_migration_ends_while_source_daemon_is_down(cluster, source, destination):
     stop_source_daemon_after_logged_read(cluster, source, destination)
     source.run_qmp("stop")
@@ -255,7 +259,8 @@ def test_paused_destination_without_a_page_does_not_run_after_a_reset(cluster, e
 
 
 @pytest.mark.parametrize("kills_proxy", [
-    False, pytest.param(True, marks=known_bug("the source cannot tell it from a reset after the migration"))])
+    False, pytest.param(True, marks=known_bug("the source cannot tell it from a reset after the migration",
+                                              "the destination blocks"))])
 def test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk(cluster, source, destination,
                                                                               kills_proxy):
     stop_source_daemon_after_logged_read(cluster, source, destination, kills_proxy=kills_proxy)
@@ -278,7 +283,8 @@ def test_guest_that_is_reset_in_its_migration_after_a_restart_starts_its_disk(cl
     assert destination.read_data() == NEW_DATA
 
 
-@known_bug("a detach of the standby excludes its clients, so an incoming QEMU must not run")
+@known_bug("a detach of the standby excludes its clients, so an incoming QEMU must not run",
+           "the destination blocks")
 def test_destination_runs_after_it_is_attached_again_during_a_migration(cluster, source, destination):
     start_slow_migration(cluster, source, destination)
     assert source.read_data(slot=1) == NEW_DATA
@@ -472,7 +478,8 @@ def test_disk_works_after_daemon_restarts_while_a_pause_drains(cluster, source):
     assert source.read_data(MIB) == OLD_DATA
 
 
-@known_bug("QEMU 7.2 does not initialize a vhost-user connection that it lost while the VM was paused")
+@known_bug("QEMU 7.2 does not initialize a vhost-user connection that it lost while the VM was paused",
+           "the read hangs", is_race=True)
 def test_disk_works_after_the_proxy_dies_with_the_daemon(cluster, source):
     source.run_qmp("stop")
     stop_host_and_proxies(cluster)

@@ -869,7 +869,8 @@ def test_resumed_source_keeps_its_disk_while_its_destination_requests_it_in_a_pa
     check_promise(source.read_data(offset) == NEW_DATA, "the destination has overwritten its source")
 
 
-@known_bug("a resumed source whose daemon restarts waits for contact with its destination's host")
+@known_bug("a resumed source whose daemon restarts waits for contact with its destination's host",
+           "the source has waited 10 s: standby host1: an NBD client's write waits for the other host .*")
 def test_resumed_source_writes_after_its_daemon_restarts_in_a_partition(start_cluster, exit_stack):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     _, source, destination = migrate_and_limit_iops(cluster, exit_stack)

@@ -92,6 +92,7 @@ def test_unreadable_replica_that_kept_running_does_not_displace_its_restarted_pe
     assert buffer.to_bytearray() == DATA * 256
 
 
-@known_bug("an attach waits for a bad block that holds the only copy of a recent write")
+@known_bug("an attach waits for a bad block that holds the only copy of a recent write",
+           r"Value of: KeepsWaiting\(StartRead\(\), 60s\) Actual: true Expected: false")
 def test_bad_block_in_a_merged_write_delays_no_other_sector():
     run_disabled_test("mirror_test", "Server1/InterruptedMergeTest.DISABLED_BadBlockDelaysNoOtherSector/0")

@@ -36,7 +36,8 @@ def test_old_mark_spares_a_last_copy_that_has_every_write(start_cluster, lost_mo
                       "the last copy does not serve")
 
 
-@known_bug("a disk that has failed no write yet looks healthy")
+@known_bug("a disk that has failed no write yet looks healthy",
+           "the intact replica was ejected", is_race=True)
 def test_paused_replica_is_not_ejected_before_the_first_write_error_of_its_peer(start_cluster):
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="64M")
     with connect_nbd(cluster.create_attached_volumes(1, "8M")["vol0"]) as client:

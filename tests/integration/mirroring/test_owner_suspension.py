@@ -78,7 +78,8 @@ def test_restore_of_etcd_keeps_a_later_suspension(cluster, exit_stack):
     assert (guest.read_data(0), guest.read_data(4096)) == (OLD_DATA, NEW_DATA)
 
 
-@known_bug("a restore recovers a suspension only from a signed grant that names a registered host")
+@known_bug("a restore recovers a suspension only from a signed grant that names a registered host",
+           r".* until vol0 is attached to host\d")
 @pytest.mark.parametrize("transport, is_host_in_snapshot", [("plaintext", True), ("tls", False)])
 def test_suspended_volume_is_attached_after_a_restore(start_cluster, transport, is_host_in_snapshot):
     cluster = start_cluster(disks_per_server=1, hosts=2, transport=transport,

@@ -51,7 +51,8 @@ def test_server_whose_disks_are_all_slow_is_ejected(start_cluster, start_load):
                   f"max_wait_ms={max_wait_ms:.0f} ejected_servers={ejected_servers}")
 
 
-@known_bug("a server whose disks share a limit that falls to 5% is sometimes ejected late")
+@known_bug("a server whose disks share a limit that falls to 5% is sometimes ejected late",
+           r"max_wait_ms=(?P<max_wait_ms>\d+)", max_wait_ms=(2000, 4000), is_race=True)
 def test_saturated_server_that_falls_to_five_percent_is_ejected_in_time(start_cluster, start_load):
     cluster = start_cluster(servers=2, disks_per_server=4, hosts=2)
     load = start_load(cluster.create_attached_volumes(4), rate=0, prefill=True, working_set="16M",

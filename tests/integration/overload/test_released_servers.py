@@ -46,7 +46,8 @@ def test_overloaded_released_servers_stay(cluster, start_load):
     assert cluster.list_ejections() == []
 
 
-@known_bug("the capacity of an upgraded server is not compared with that of a server of release 2.0.1")
+@known_bug("the capacity of an upgraded server is not compared with that of a server of release 2.0.1",
+           r"max_wait_ms=(?P<max_wait_ms>\d+)", max_wait_ms=(2000, 4500), is_race=True)
 def test_slowed_disk_beside_a_released_server_is_ejected_in_time(cluster, start_load):
     cluster.run("cluster", "stop", "server0")
     cluster.run("cluster", "start", "server0")

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from case_helpers import check_promise, known_bug
+from case_helpers import check_promise, check_promises, known_bug
 from harness import MAX_GUEST_WAIT_MS
 from harness.cgroup import can_create_cgroups
 from harness.limited_resources import limit_cpu_quota, limit_shared_device
@@ -33,7 +33,9 @@ def check_answers(load):
 
 
 @needs_limits
-@known_bug("a resync on a nearly full device yields to guests for so long that it ends late")
+@known_bug("a resync on a nearly full device yields to guests for so long that it ends late",
+           r"heal_seconds=(?P<heal_seconds>\d+)", r"max_wait_ms=(?P<max_wait_ms>\d+)",
+           heal_seconds=(30, 150), max_wait_ms=(2000, 20000), is_race=True)
 def test_thaw_on_a_nearly_full_shared_device_heals(exit_stack, tmp_path):
     arguments = argparse.Namespace(
         data_directory=exit_stack.enter_context(LoopFileSystem(size="12G")).mount_point,
@@ -50,13 +52,18 @@ def test_thaw_on_a_nearly_full_shared_device_heals(exit_stack, tmp_path):
         freeze_unix_seconds = time.time()
         scenario.freeze_shared_server(8)
         time.sleep(8)
+        thaw_time = time.monotonic()
         is_healthy = cluster.try_wait_until_healthy(timeout=30)
+        has_healed = is_healthy or cluster.try_wait_until_healthy(timeout=110)
+        heal_seconds = time.monotonic() - thaw_time
         max_wait_ms = get_max_wait_ms(load, "limited")
     load.drain_requests()
     check_answers(load)
     false_count = len(select_false_ejections(cluster.list_ejections()[earlier_count:], freeze_unix_seconds))
-    check_promise(is_healthy and false_count == 0 and max_wait_ms <= MAX_GUEST_WAIT_MS,
-                  f"is_healthy={is_healthy} false_ejection_count={false_count} max_wait_ms={max_wait_ms:.0f}")
+    check_promises((false_count == 0, f"false_ejection_count={false_count}"),
+                   (has_healed, f"not healed after {heal_seconds:.0f} s"),
+                   (is_healthy, f"heal_seconds={heal_seconds:.0f}"),
+                   (max_wait_ms <= MAX_GUEST_WAIT_MS, f"max_wait_ms={max_wait_ms:.0f}"))
 
 
 @pytest.mark.skipif(len(CPUS) < 4, reason="needs two CPUs for the cluster and two for the load")
@@ -84,7 +91,8 @@ def test_goodput_holds_when_hosts_and_servers_overload_their_cpus(start_cluster,
 
 
 @needs_limits
-@known_bug("a server with a fifth of its peers' CPU time delays guests for seconds before it is ejected")
+@known_bug("a server with a fifth of its peers' CPU time delays guests for seconds before it is ejected",
+           r"max_wait_ms=(?P<max_wait_ms>\d+)", max_wait_ms=(2000, 11000), is_race=True)
 def test_server_without_cpu_time_is_ejected_in_time(start_cluster, start_load, exit_stack):
     core_counts = {SHARED_SERVER: 0.09, "server1": 0.5, "server2": 0.5, "server3": 0.5}
     server_pairs = list(itertools.combinations(core_counts, 2))
@@ -103,8 +111,8 @@ def test_server_without_cpu_time_is_ejected_in_time(start_cluster, start_load, e
     max_wait_ms = get_max_wait_ms(load, "limited")
     check_answers(load)
     false_count = len(select_false_ejections(cluster.list_ejections()[earlier_count:], 0))
-    check_promise(false_count == 0 and max_wait_ms <= MAX_GUEST_WAIT_MS,
-                  f"false_ejection_count={false_count} max_wait_ms={max_wait_ms:.0f}")
+    check_promises((false_count == 0, f"false_ejection_count={false_count}"),
+                   (max_wait_ms <= MAX_GUEST_WAIT_MS, f"max_wait_ms={max_wait_ms:.0f}"))
 
 
 def test_saturated_disk_that_falls_to_three_percent_is_ejected_in_time(start_cluster, start_load):

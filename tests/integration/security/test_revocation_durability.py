@@ -67,7 +67,7 @@ def test_revocations_are_signed_again_with_a_new_certificate(start_cluster):
                      "both servers keep a list that the new certificate has signed", 20)
 
 
-@known_bug("etcd checks no revocation by key")
+@known_bug("etcd checks no revocation by key", "etcd accepts the revoked key")
 def test_etcd_refuses_the_revoked_key_of_a_controller(start_cluster):
     cluster = start_cluster(servers=2, controllers=2)
     run_etcdctl(cluster, "get", "probe")  # It uses the key of controller0.

@@ -317,7 +317,8 @@ def test_nodes_of_an_earlier_release_are_named(start_cluster):
     assert cluster.run_json("snapshot", "list") == []
 
 
-@known_bug("no repair step returns a kept replica to the layout, from which an owner reads snapshots")
+@known_bug("no repair step returns a kept replica to the layout, from which an owner reads snapshots",
+           r"Value of: .* IsCatalogSettled\(\).* Actual: false .* removed_stale_replicas .*")
 def test_only_copy_outside_the_layout_is_backfilled():
     test_name = "DISABLED_OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServerReturns"
     run_disabled_test("policy_test", f"SnapshotControlScenario.{test_name}")

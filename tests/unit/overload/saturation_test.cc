@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <iostream>
+
 #include "tests/simulation/overload/loaded_cluster.h"
 #include "tests/simulation/overload/saturation_cases.h"
 #include "tests/simulation/world/trace.h"
@@ -34,7 +36,8 @@ void ExpectSaturationCasePasses(const std::string& name, uint64_t seed_count = 1
   ConfigureTrace(spdlog::level::err);
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
     const OverloadResult result = GetSaturationCases().at(name)(seed);
-    ASSERT_THAT(result.missed_targets, testing::IsEmpty()) << "seed=" << seed << " " << result.description;
+    for (const std::string& missed_target : result.missed_targets) ADD_FAILURE() << missed_target;
+    if (!result.missed_targets.empty()) std::cout << "seed=" << seed << " " << result.description << "\n";
   }
 }
 
@@ -57,6 +60,10 @@ TEST(SaturationTest, SaturatedDiskSlowsDown) { ExpectSaturationCasePasses("slowd
 TEST(SaturationTest, SaturatedCpuSlowsDown) { ExpectSaturationCasePasses("slowdown-cpu", /*seed_count=*/3); }
 
 TEST(SaturationTest, WorkUnderRisingLatency) { ExpectSaturationCasePasses("work-latency"); }
+
+TEST(SaturationTest, WorkUnderRisingLoadOnASharedCpuAtDepth16) {
+  ExpectSaturationCasePasses("work-cpu-depth-16");
+}
 
 // Open bugs. tests/integration/overload/test_open_overload_bugs.py runs them as expected failures.
 TEST(SaturationTest, DISABLED_WorkUnderRisingLoadOnTwoDisks) { ExpectSaturationCasePasses("work-two-disks"); }
