@@ -14,19 +14,15 @@ bool IsAssignedHost(const pb::VolumeRecord& volume, const std::string& host) {
 
 absl::Status RequireApiRole(const grpc::ServerContextBase& call, std::string_view method) {
   constexpr auto kOrchestratorMethods =
-      std::to_array<std::string_view>({"CreateVolume",     "AttachVolume",
-                                       "HandOverVolume",   "DetachVolume",
-                                       "DeleteVolume",     "ResizeVolume",
-                                       "SetVolumeLimits",  "SetReplicaCount",
-                                       "SetVolumeFencing", "CancelRequest",
-                                       "GetVolume",        "ListVolumes",
-                                       "ListServers",      "ListHosts",
-                                       "GetStatus",        "ListEvents",
-                                       "CreateSnapshot",   "CreateSnapshotGroup",
-                                       "GetSnapshot",      "ListSnapshots",
-                                       "DeleteSnapshot",   "RevertSnapshot",
-                                       "ExportSnapshot",   "UnexportSnapshot",
-                                       "CloneVolume",      "DeleteVolumeAndSnapshots"});
+      std::to_array<std::string_view>({"CreateVolume",     "AttachVolume",    "HandOverVolume",
+                                       "DetachVolume",     "DeleteVolume",    "ResizeVolume",
+                                       "SetVolumeLimits",  "SetReplicaCount", "SetVolumeFencing",
+                                       "CancelRequest",    "GetVolume",       "ListVolumes",
+                                       "ListServers",      "ListHosts",       "GetStatus",
+                                       "ListEvents",       "CreateSnapshot",  "CreateSnapshotGroup",
+                                       "GetSnapshot",      "ListSnapshots",   "DeleteSnapshot",
+                                       "RevertSnapshot",   "AbandonRevert",   "ExportSnapshot",
+                                       "UnexportSnapshot", "CloneVolume",     "DeleteVolumeAndSnapshots"});
   if (std::ranges::count(kOrchestratorMethods, method) == 0) return RequireRole(call, {Role::kAdmin});
   return RequireRole(call, {Role::kAdmin, Role::kOrchestrator});
 }

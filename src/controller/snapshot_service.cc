@@ -22,6 +22,7 @@ class SnapshotService final : public pb::admin::SnapshotService::Service {
                   sidewinder::ListSnapshots(context, request))
   SW_ADMIN_METHOD(DeleteSnapshot, SnapshotRequest, Empty, sidewinder::DeleteSnapshot(context, request))
   SW_ADMIN_METHOD(RevertSnapshot, SnapshotRequest, Snapshot, sidewinder::RevertSnapshot(context, request))
+  SW_ADMIN_METHOD(AbandonRevert, SnapshotRequest, Snapshot, sidewinder::AbandonRevert(context, request))
   SW_ADMIN_METHOD(ExportSnapshot, SnapshotExportRequest, SnapshotExport,
                   sidewinder::ExportSnapshot(context, request))
   SW_ADMIN_METHOD(UnexportSnapshot, SnapshotExportRequest, Empty,

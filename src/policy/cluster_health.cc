@@ -101,7 +101,7 @@ constexpr std::array<CheckDefinition, kCheckCount> kChecks = {{
      "volumes with a snapshot that is unreadable, or whose copies differ",
      "take a new snapshot, delete the earlier ones, then run `volume scrub`"},
     {"REVERT_FAILED", HealthCheck::CRITICAL, "volumes that are partly reverted, and cannot be attached",
-     "`volume show` gives the cause; repeat the revert, or choose another snapshot"},
+     "`volume show` gives the cause; repeat the revert, choose another snapshot, or abandon it"},
     {"DISK_FULL", HealthCheck::CRITICAL, "disks over 95% full", "move or delete volumes"},
     {"BACKING_STORE_FULL", HealthCheck::CRITICAL, "disks whose file system or thin pool is out of space",
      "free or add space there; `server show` prints the disk's path"},

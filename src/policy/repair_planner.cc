@@ -128,8 +128,9 @@ bool HasMirrorWork(const pb::VolumeRecord& volume, const VolumeHealth& health) {
   for (const ReplicaAssessment& replica : health.replicas) {
     if (replica.location->retiring() && !volume.layout().has_mismatch()) continue;
     if (!replica.IsInSync() && replica.IsReachable()) return true;
-    // Only a mirror can eject it, which a full layout needs before it can be replaced.
-    if (!replica.IsReachable() && IsLayoutFull(volume) &&
+    // Only a mirror can eject it. A full layout needs that before it can be replaced, and a revert before it
+    // can end without its label.
+    if (!replica.IsReachable() && (IsLayoutFull(volume) || IsBeingReverted(volume)) &&
         IsInSync(volume.membership(), replica.location->replica_id())) {
       return true;
     }

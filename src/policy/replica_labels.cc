@@ -31,6 +31,7 @@ pb::ReplicaLabel MakeReplicaLabel(const pb::VolumeLayout& layout, const pb::Volu
   label.set_size_bytes(layout.size_bytes());
   label.set_layout_revision(layout.revision());
   label.set_revert_snapshot_id(layout.revert_snapshot_id());
+  label.set_revert_sequence(layout.revert_sequence());
   label.set_iops_limit(layout.iops_limit());
   label.set_bytes_per_second_limit(layout.bytes_per_second_limit());
   label.set_retiring_mask((layout.replica_count() << kReplicaCountShift) |

@@ -246,8 +246,6 @@ void FleetInventory::AddHost(const std::string& host, const pb::HostStatus& stat
 }
 
 bool FleetInventory::IsClaimValid(const pb::VolumeRecord& volume, const pb::AttachmentStatus& claim) const {
-  // The counters follow the clock in milliseconds, and must never overflow.
-  constexpr uint64_t kMaxCounter = uint64_t{1} << 47;
   const pb::Assignment& assignment = claim.assignment();
   const pb::VolumeLayout& layout = assignment.layout();
   std::set<ReplicaId> replica_ids;

@@ -23,6 +23,8 @@ void SetIdPresent(IdList& ids, uint64_t id, bool is_present);
 constexpr uint64_t AdvanceCounter(uint64_t previous, uint64_t unix_milliseconds) {
   return std::max(previous + 1, unix_milliseconds);
 }
+// The highest counter that is adopted from a node, so that none ever overflows.
+inline constexpr uint64_t kMaxCounter = uint64_t{1} << 47;
 
 absl::Status ValidateVolumeSize(uint64_t size_bytes);
 

@@ -4,6 +4,7 @@
 #include "base/status_macros.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
+#include "protocol/replica_label.h"
 #include "spdlog/spdlog.h"
 
 namespace sidewinder {
@@ -63,6 +64,7 @@ void ReplicaTable::SetReplicaLabel(const pb::ReplicaRequest& request, StatusCall
   absl::Status status = ValidateRequest(request);
   status.Update(replica.ok() ? (*replica)->CheckUpdateCapacity() : replica.status());
   if (status.ok()) status = CheckVolumeId(**replica, request);
+  if (status.ok()) status = CheckLabelNotSuperseded((*replica)->metadata().label(), request.label());
   if (!status.ok()) return callback(std::move(status));
   (*replica)->SetLabel(request.label(), std::move(callback));
 }

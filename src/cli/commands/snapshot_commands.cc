@@ -160,17 +160,23 @@ absl::Status WaitForRevert(const Arguments& arguments, AdminClient& client, cons
 }
 
 absl::Status RunSnapshotRevert(const Arguments& arguments, AdminClient& client) {
+  const bool abandons = arguments.IsGiven("--abandon");
   SW_ASSIGN_OR_RETURN(
       const SnapshotRequest request,
-      ConfirmSnapshotCommand(arguments, client, "a revert destroys the volume's present contents"));
-  SW_ASSIGN_OR_RETURN(Snapshot snapshot, client.Call(&SnapshotStub::RevertSnapshot, request));
+      ConfirmSnapshotCommand(arguments, client,
+                             abandons ? "an abandoned revert leaves the volume partly reverted"
+                                      : "a revert destroys the volume's present contents"));
+  SW_ASSIGN_OR_RETURN(
+      Snapshot snapshot,
+      client.Call(abandons ? &SnapshotStub::AbandonRevert : &SnapshotStub::RevertSnapshot, request));
   if (arguments.IsGiven("--wait")) {
     SW_RETURN_IF_ERROR(WaitForRevert(arguments, client, request));
     snapshot.clear_is_revert_target();
   }
+  const char* action = snapshot.is_revert_target() ? "Reverting" : "Reverted";
   return PrintMessage(
       arguments, snapshot,
-      fmt::format("{} volume {} to snapshot {}.", snapshot.is_revert_target() ? "Reverting" : "Reverted",
+      fmt::format("{} volume {} to snapshot {}.", abandons ? "Abandoned the revert of" : action,
                   snapshot.volume(), snapshot.name()));
 }
 
@@ -254,6 +260,7 @@ Command DefineSnapshotCommand() {
                "Give a detached volume the contents of one of its snapshots",
                BindAdminClient(RunSnapshotRevert),
                {snapshot, MakeFlag("--yes", "Confirm the loss of the present contents"),
+                MakeFlag("--abandon", "End a failed revert, and leave the volume partly reverted"),
                 MakeFlag("--wait", "Return when the volume can be attached"), MakeTimeoutOption()}},
               {"export",
                "Serve a snapshot read-only over NBD on a host",

@@ -62,7 +62,7 @@ FleetInventory CollectInventory(const ControllerContext& context, const Topology
   return inventory;
 }
 
-// With revision 0 and only its own replica, a label changes nothing but the size of the stored one.
+// With revision 0, a label changes nothing but the size of the stored one.
 absl::Status WriteLabelSizes(const ControllerContext& context, LabelUpdate update) {
   absl::Status status;
   update.layout.clear_revision();

@@ -29,6 +29,30 @@ absl::Status CheckLabelPosition(const ControllerContext& context, const std::str
                                                     : absl::AbortedError("etcd was restored");
 }
 
+absl::Status UpdateOutdatedLabel(const ControllerContext& context, const pb::VolumeRecord& cached,
+                                 const pb::ReplicaLocation& replica, const pb::StoredReplica& stored) {
+  pb::ReplicaLabel label;
+  if (!label.ParseFromString(stored.label())) return absl::OkStatus();
+  const auto [is_available, is_lost] = context.cache.ReadIndex([&](const FleetIndex& index) {
+    // A lost term can have a higher id than the restore, and would show another one after each restart.
+    return std::pair(index.topology().GetReplicaCondition(cached, replica) == ReplicaCondition::kAvailable,
+                     IsLabelPositionLost(GetLabelPosition(label), index.topology().cluster));
+  });
+  if (!is_available || (!is_lost && !IsLabelOutdated(stored, cached))) return absl::OkStatus();
+  // A revision that a restore of etcd has lost would supersede every label of the present layout.
+  const auto skip_lost_revision = [&](pb::VolumeRecord& current, Transaction&) {
+    if (label.layout_revision() > current.layout().revision())
+      current.mutable_layout()->set_revision(label.layout_revision() + 1);
+    return absl::OkStatus();
+  };
+  pb::VolumeRecord volume = cached;
+  if (label.layout_revision() > volume.layout().revision() && label.layout_revision() < kMaxCounter) {
+    SW_ASSIGN_OR_RETURN(volume, context.store.UpdateVolume(volume.layout(), skip_lost_revision));
+  }
+  const absl::Status status = context.nodes.SetReplicaLabel(volume.layout(), replica);
+  return absl::IsAborted(status) ? absl::OkStatus() : status;
+}
+
 // `stored` is null if the disk lacks the replica.
 absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeRecord& cached,
                           const pb::ReplicaLocation& replica, const pb::StoredReplica* stored) {
@@ -36,20 +60,8 @@ absl::Status AuditReplica(const ControllerContext& context, const pb::VolumeReco
   const auto is_ahead_of = [&](const pb::VolumeRecord& volume) {
     return !is_missing && IsReplicaAheadOfEtcd(volume, *stored);
   };
-  const auto is_available = [&](const FleetIndex& index) {
-    return index.topology().GetReplicaCondition(cached, replica) == ReplicaCondition::kAvailable;
-  };
-  // A lost term can have a higher id than the restore, and would show another one after each restart.
-  const auto has_lost_label = [&](const FleetIndex& index) {
-    pb::ReplicaLabel label;
-    return label.ParseFromString(stored->label()) &&
-           IsLabelPositionLost(GetLabelPosition(label), index.topology().cluster);
-  };
-  if (!is_missing && !is_ahead_of(cached) &&
-      (IsLabelOutdated(*stored, cached) || context.cache.ReadIndex(has_lost_label)) &&
-      context.cache.ReadIndex(is_available)) {
-    SW_RETURN_IF_ERROR(context.nodes.SetReplicaLabel(cached.layout(), replica));
-  }
+  if (!is_missing && !is_ahead_of(cached))
+    SW_RETURN_IF_ERROR(UpdateOutdatedLabel(context, cached, replica, *stored));
   const auto update_record = [&](pb::VolumeRecord& volume) {
     const bool has_grown = !is_missing && AdoptClaimedSize(volume, GetProvenSize(*stored));
     return ApplyReplicaAudit(volume, replica.replica_id(), stored) || has_grown;

@@ -74,9 +74,16 @@ IdList WriteLabels(const ControllerContext& context, const LabelUpdate& update) 
 }
 
 IdList LabelReplicas(const ControllerContext& context, const pb::VolumeRecord& volume) {
-  return WriteLabels(context, context.cache.ReadIndex([&](const FleetIndex& index) {
-    return PlanLabels(volume, index.topology());
-  }));
+  const LabelUpdate update =
+      context.cache.ReadIndex([&](const FleetIndex& index) { return PlanLabels(volume, index.topology()); });
+  IdList labelled_ids = WriteLabels(context, update);
+  if (labelled_ids.size() == std::ssize(update.replicas)) return labelled_ids;
+  // A server refuses the label once it has that of a later layout.
+  const absl::StatusOr<pb::VolumeRecord> current = context.store.ReadVolume(volume.layout().name());
+  if (!current.ok() || current->layout().volume_id() != volume.layout().volume_id() ||
+      current->layout().revision() <= volume.layout().revision())
+    return labelled_ids;
+  return LabelReplicas(context, *current);
 }
 
 absl::StatusOr<pb::VolumeRecord> ExecuteRepairStep(const ControllerContext& context, const RepairStep& step,

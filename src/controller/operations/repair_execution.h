@@ -17,7 +17,8 @@ pb::Event MakeReplicaCountEvent(const ControllerContext& context, const pb::Volu
 // Orders the deletion of a replica that is certain never to enter a layout.
 void DiscardReplica(const ControllerContext& context, VolumeId volume_id, const pb::ReplicaLocation& replica);
 
-// Writes the label of `volume` to its available replicas, and returns those that have stored it.
+// Writes the label of `volume` to its available replicas, and returns those that have stored it or
+// that of a later layout.
 IdList LabelReplicas(const ControllerContext& context, const pb::VolumeRecord& volume);
 
 // Returns the replicas that have stored the label.

@@ -18,6 +18,10 @@ absl::StatusOr<pb::admin::Snapshot> RevertSnapshot(const ControllerContext& cont
     SW_RETURN_IF_ERROR(BeginRevert(volume, snapshot->snapshot_id(), GetUnixMilliseconds()));
     SW_RETURN_IF_ERROR(context.cache.ReadIndex([&](const FleetIndex& index) {
       SW_RETURN_IF_ERROR(CheckControllersSupportSnapshots(index));
+      if (!AssessVolume(volume, index.topology()).HasSource()) {
+        return absl::FailedPreconditionError(
+            fmt::format("no in-sync replica of volume {} is available", request.name()));
+      }
       const auto copies = ListAvailableCopies(volume, *snapshot, index.topology());
       if (!copies.empty() && FindReplica(volume, copies.front()->replica_id()) != nullptr)
         return absl::OkStatus();
@@ -37,6 +41,21 @@ absl::StatusOr<pb::admin::Snapshot> RevertSnapshot(const ControllerContext& cont
     return absl::UnavailableError(
         fmt::format("volume {} is being reverted, but none of its servers has stored that", request.name()));
   }
+  return DescribeNamedSnapshot(context, volume, request.snapshot());
+}
+
+absl::StatusOr<pb::admin::Snapshot> AbandonRevert(const ControllerContext& context,
+                                                  const pb::admin::SnapshotRequest& request) {
+  const auto abandon = [&](pb::VolumeRecord& volume, Transaction& transaction) -> absl::Status {
+    SW_ASSIGN_OR_RETURN(const pb::SnapshotRecord* snapshot, FindSnapshotByName(volume, request.snapshot()));
+    transaction.events.push_back(MakeEvent({.kind = "revert_abandoned",
+                                            .volume = request.name(),
+                                            .detail = request.snapshot(),
+                                            .actor = context.actor}));
+    return AbandonFailedRevert(volume, snapshot->snapshot_id(), GetUnixMilliseconds());
+  };
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
+                      ChangeLayout(context, request.name(), request.request_id(), abandon));
   return DescribeNamedSnapshot(context, volume, request.snapshot());
 }
 

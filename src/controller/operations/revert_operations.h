@@ -8,5 +8,7 @@ namespace sidewinder {
 // Records the revert. The leader runs it.
 absl::StatusOr<pb::admin::Snapshot> RevertSnapshot(const ControllerContext& context,
                                                    const pb::admin::SnapshotRequest& request);
+absl::StatusOr<pb::admin::Snapshot> AbandonRevert(const ControllerContext& context,
+                                                  const pb::admin::SnapshotRequest& request);
 
 }  // namespace sidewinder

@@ -228,6 +228,8 @@ absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
       [&](const FleetIndex& index) { return PlanLabels(original, index.topology()); });
   const IdList tried_ids = WriteLabels(context, trial);
   SW_ASSIGN_OR_RETURN(original, context.store.ReadVolume(request.name()));
+  if (original.layout().revision() != revision && tried_ids.size() < std::ssize(trial.replicas))
+    return absl::UnavailableError(fmt::format("volume {} has changed during the resize", request.name()));
   SW_RETURN_IF_ERROR(CommitResize(original, request.size_bytes(), tried_ids, /*unix_milliseconds=*/0));
   std::erase_if(trial.replicas,
                 [&](const auto& replica) { return !ContainsId(tried_ids, replica.replica_id()); });

@@ -6,15 +6,16 @@
 
 namespace sidewinder {
 
-FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence) {
+FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence, bool is_unreadable) {
   return {.type = data.empty() ? FrameType::kWriteZeroes : FrameType::kWrite,
+          .flags = is_unreadable ? kChecksumFlag : uint8_t{0},
           .offset = range.offset,
           .length = range.length,
           .sequence = sequence};
 }
 
 void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback,
-                       WriteOrigin origin) {
+                       WriteOrigin origin, bool is_unreadable) {
   if (!context_.writes.has_intent())
     context_.clock.WakeAfter(ReplicaLink::kOverdueAge);  // For IntentCleaner.
   const bool had_large_intent = context_.writes.has_large_intent();
@@ -27,9 +28,10 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
   }
   if (!context_.divergence.disputed_blocks().IsEmpty()) context_.divergence.EndDispute(range);
   std::erase_if(captures_, [](const auto& capture) { return capture.expired(); });
-  for (const auto& capture : captures_) capture.lock()->AddWrite(range, data);
+  for (const auto& capture : captures_)
+    is_unreadable ? capture.lock()->RecordFailedWrite(range) : capture.lock()->AddWrite(range, data);
 
-  const FrameHeader header = MakeWriteHeader(range, data, sequence);
+  const FrameHeader header = MakeWriteHeader(range, data, sequence, is_unreadable);
   ReplicaMask recipient_mask = 0;
   for (Replica* replica : context_.replicas.Select()) {
     if (replica->IsRequired()) {
@@ -58,6 +60,7 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
                                        .range = range,
                                        .data = std::move(data),
                                        .origin = origin,
+                                       .is_unreadable = is_unreadable,
                                        .submit_time = context_.clock.GetTime(),
                                        .arrival_time = arrival_time,
                                        .unanswered_mask = recipient_mask,
@@ -114,7 +117,8 @@ void WritePath::ResendWrites(Replica& replica) {
     if (write->is_reordered) {
       SendMergedWrite(*write, replica, is_stored);
     } else {
-      SendWrite(replica, MakeWriteHeader(write->range, write->data, sequence), write->data);
+      SendWrite(replica, MakeWriteHeader(write->range, write->data, sequence, write->is_unreadable),
+                write->data);
     }
   }
 }
@@ -159,7 +163,8 @@ void WritePath::RetryWrite(PendingWrite& write, Replica& replica) {
   write.unanswered_mask |= replica.mask();
   write.unrefused_mask = kAllReplicasMask;
   if (overwrites_later_write) return SendMergedWrite(write, replica, is_overwritten);
-  SendWrite(replica, MakeWriteHeader(write.range, write.data, write.sequence), write.data);
+  SendWrite(replica, MakeWriteHeader(write.range, write.data, write.sequence, write.is_unreadable),
+            write.data);
 }
 
 std::vector<WritePath::WritePart> WritePath::ListLaterParts(const PendingWrite& write,
@@ -352,7 +357,7 @@ std::shared_ptr<WriteCapture> WritePath::StartCapture(ByteRange range, ReplicaMa
     if ((write->unanswered_mask & source_mask) != 0) capture->AddWrite(write->range, write->data);
     // An unanswered retry may precede a write that the source has answered, and that is not captured.
     const ReplicaMask unknown_mask = write->failed_mask | (write->is_reordered ? write->unanswered_mask : 0);
-    if ((unknown_mask & source_mask) != 0) capture->RecordFailedWrite(write->range);
+    if ((unknown_mask & source_mask) != 0 || write->is_unreadable) capture->RecordFailedWrite(write->range);
   }
   std::erase_if(captures_, [](const auto& other) { return other.expired(); });
   captures_.push_back(capture);

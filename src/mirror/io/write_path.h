@@ -25,6 +25,7 @@ struct PendingWrite {
   ByteRange range;
   Buffer data;  // Empty for zeroes.
   WriteOrigin origin = WriteOrigin::kGuest;
+  bool is_unreadable = false;  // It makes its range read as damaged.
   MonotonicTime submit_time;
   Duration queue_time{};  // The longest of the replicas that have answered.
   // Arrival of the oldest guest request that waits for this write. Nothing ever moves it forward.
@@ -39,8 +40,9 @@ struct PendingWrite {
   std::vector<StatusCallback> waiters;
 };
 
-// Returns the request for a write of `data`, or of zeroes if it is empty.
-FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence);
+// Returns the request for a write of `data`. If that is empty, it writes zeroes or unreadable sectors.
+FrameHeader MakeWriteHeader(ByteRange range, const Buffer& data, uint64_t sequence,
+                            bool is_unreadable = false);
 
 // Sends each write to all replicas in one order, and acknowledges it once every required replica has stored
 // it. A write fails only if it fails on every in-sync replica; otherwise it waits for an ejection, but see
@@ -49,9 +51,10 @@ class WritePath {
  public:
   explicit WritePath(MirrorContext& context) : context_(context) {}
 
-  // `range` must fit in one frame. Empty `data` means zeroes.
+  // `range` must fit in one frame. Empty `data` means zeroes, or with `is_unreadable` sectors that read as
+  // damaged. No pending write may overlap those.
   void Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback,
-              WriteOrigin origin = WriteOrigin::kGuest);
+              WriteOrigin origin = WriteOrigin::kGuest, bool is_unreadable = false);
   // As Submit, but first holds the write, in order, while WritePacer says so.
   void SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
   // Submits every write that SubmitPaced holds.

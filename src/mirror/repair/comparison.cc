@@ -19,6 +19,17 @@ BlockSet ExtractBlocksOutside(BlockSet& blocks, const BlockSet& kept_blocks) {
   return extracted_blocks;
 }
 
+// True if both have stored the same checksum for each sector of `block` that `first` cannot read.
+bool HaveEqualLostChecksums(const PartialData& first, const PartialData& second, ByteRange block) {
+  for (uint64_t offset = block.offset; offset < block.end(); offset += kSectorSize) {
+    if (!first.damaged_ranges.Overlaps({offset, kSectorSize})) continue;
+    if (!first.lost_checksums.contains(offset) || !second.lost_checksums.contains(offset) ||
+        first.lost_checksums.at(offset) != second.lost_checksums.at(offset))
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Comparison::Comparison(MirrorContext& context, WritePath& write_path, ReplicaMask replica_mask,
@@ -154,13 +165,15 @@ Comparison::Outcome Comparison::GetOutcome(const HashRequest& request, ByteRange
   const size_t position = (block.offset - request.range.offset) / kBlockSize * size;
   const PartialData& first = request.results.front();
   bool is_equal = true;
+  bool has_equal_checksums = true;
   for (const PartialData& result : request.results) {
     if (result.data.empty() || result.damaged_ranges.GetRuns(block) != first.damaged_ranges.GetRuns(block))
       return Outcome::kUnreadable;
     is_equal &= std::memcmp(result.data.data() + position, first.data.data() + position, size) == 0;
+    has_equal_checksums &= HaveEqualLostChecksums(first, result, block);
   }
   if (first.damaged_ranges.Overlaps(block) && is_equal &&
-      (std::popcount(request.read_error_mask) > 1 ||
+      ((std::popcount(request.read_error_mask) > 1 && !has_equal_checksums) ||
        (request.read_error_mask & ~context_.replicas.GetInSyncMask()) != 0))
     return Outcome::kUnverifiable;
   if (is_equal) return Outcome::kEqual;

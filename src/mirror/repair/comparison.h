@@ -14,7 +14,8 @@ class Comparison {
  public:
   enum class Outcome {
     kEqual,  // Any damage is in the same sectors on every replica.
-    // As kEqual, but read errors may end, and then reveal a stale version or two different ones.
+    // As kEqual, but read errors may end, and then reveal a stale version or two different ones. Equal stored
+    // checksums rule out the latter.
     kUnverifiable,
     kDifferent,
     kRaced,       // The blocks differ only in sectors that a concurrent write replaces.

@@ -7,13 +7,15 @@ namespace sidewinder {
 
 // Gives the volume the contents of a snapshot, by ordinary writes of the ranges in which one in-sync replica
 // differs from it. That needs no state on disk: after a crash, the same ranges are written again.
-// Requires that no guest writes meanwhile.
+// A sector that is damaged in every copy becomes unreadable in the volume. Requires that no guest writes
+// meanwhile.
 class Reverter {
  public:
   Reverter(MirrorContext& context, WritePath& write_path, SnapshotInventory& inventory)
       : context_(context), write_path_(write_path), inventory_(inventory) {}
 
-  // Aborts a revert to another snapshot. For the same one, it only replaces the callback, and aborts that.
+  // Aborts a revert to another snapshot. For the same one, it only replaces the callback, and aborts that. A
+  // finished revert repeats its result, since the call that got it may have expired.
   void StartRevert(SnapshotId snapshot_id, StatusCallback callback);
   void Advance();
   // These two have no effect if idle. No further write is submitted.
@@ -21,20 +23,28 @@ class Reverter {
   void FinishRevert(const absl::Status& status);
 
   bool IsIdle() const { return !callback_; }
-  uint64_t GetCompletedOffset() const { return transfer_ ? transfer_->GetCompletedOffset() : offset_; }
+  uint64_t GetCompletedOffset() const {
+    return transfer_ && !is_reconciling_ ? transfer_->GetCompletedOffset() : offset_;
+  }
 
  private:
-  bool AreReplicasEqual() const;
+  void StoreResult(const absl::Status& result);
   void StartTransfer();
   void WritePart(SnapshotPart part, StatusCallback callback);
+  // Returns an error unless the sectors of `part` are lost permanently.
+  absl::Status CheckPartIsLost(const SnapshotPart& part);
 
   MirrorContext& context_;
   WritePath& write_path_;
   SnapshotInventory& inventory_;
   SnapshotId snapshot_id_ = 0;
+  uint64_t sequence_ = 0;  // VolumeLayout.revert_sequence.
   StatusCallback callback_;
-  uint64_t offset_ = 0;  // Where the next transfer starts.
+  std::optional<absl::Status> result_;
+  uint64_t offset_ = 0;  // Where the next transfer of changes starts.
   std::optional<SnapshotTransfer> transfer_;
+  bool is_reconciling_ = false;  // `transfer_` overwrites blocks in which the replicas may differ.
+  std::map<uint64_t, MonotonicTime> read_error_times_;  // The first, by offset.
   MonotonicTime retry_time_;
 };
 

@@ -165,7 +165,7 @@ def test_volume_wait_follows_a_revert_that_another_has_replaced(cluster):
     check_content(cluster, contents["second"])
 
 
-def test_scrub_and_revert_fail_for_a_snapshot_that_no_replica_can_read(start_cluster):
+def test_sector_that_no_copy_can_read_fails_the_scrub_and_costs_a_revert_that_sector(start_cluster):
     cluster = start_cluster(servers=2, disks_per_server=1, disk_size="256M")
     old_data = os.urandom(1 << 20)
     uri = create_written_volume(cluster, old_data)
@@ -184,18 +184,17 @@ def test_scrub_and_revert_fail_for_a_snapshot_that_no_replica_can_read(start_clu
     with pytest.raises(CommandError, match="no replica can read .* of its snapshots"):
         cluster.run("volume", "scrub", "vol0")
     wait_for_check(cluster, "SNAPSHOT_DAMAGED")
-    for arguments in (("snapshot", "revert", "vol0@first", "--yes", "--wait"), ("volume", "wait", "vol0"),
-                      ("volume", "attach", "vol0", "--host", "host0")):
-        with pytest.raises(CommandError, match="is partly reverted"):
-            cluster.run(*arguments)
-    wait_for_check(cluster, "REVERT_FAILED")
+    cluster.run("snapshot", "revert", "vol0@first", "--yes", "--wait")
+    check_content(cluster, old_data[512:], offset=512)
+    with connect_nbd(cluster.get_volume("vol0")["nbd_uri"]) as client, pytest.raises(nbd.Error):
+        client.pread(512, 0)
+    cluster.run("volume", "detach", "vol0")
 
     cluster.run("snapshot", "revert", "vol0@second", "--yes", "--wait")
     cluster.run("snapshot", "delete", "vol0@first", "--yes")
     check_content(cluster, data)
     cluster.run("volume", "scrub", "vol0")
-    wait_until(lambda: not {"SNAPSHOT_DAMAGED", "REVERT_FAILED"} & set(list_check_codes(cluster)),
-               "the checks have cleared")
+    wait_until(lambda: "SNAPSHOT_DAMAGED" not in list_check_codes(cluster), "the check has cleared")
 
 
 @pytest.mark.parametrize("cause", ["move", "rebuild"])

@@ -321,6 +321,30 @@ TEST_F(SnapshotScenario, TentativeCutHoldsRepliesAndIsDeletedIfRejected) {
   ExpectEqualReplicas();
 }
 
+TEST_F(SnapshotScenario, FinishedRevertRepeatsItsResultWithoutACopy) {
+  WriteMebibytes(0, 4);
+  pb::RevertAttachmentRequest request;
+  request.set_snapshot_id(CreateSnapshot());
+  WriteMebibytes(0, 4);
+  world_.admin().DetachVolume(kVolumeId, /*is_forced=*/false);
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.GetVolumeRecord(kVolumeId).owner_host().empty(); }));
+  world_.controller().UpdateVolume(kVolumeId, [&](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    volume.mutable_layout()->set_revert_snapshot_id(request.snapshot_id());
+    RaiseLayoutRevision(volume, unix_milliseconds);
+  });
+  world_.RunFor(5s);
+  const auto count_bytes_of_call = [&] {
+    const uint64_t initial_bytes = server0_.GetReport().disks(0).guest_bytes_total();
+    bool is_reverted = false;
+    world_.FindOwner(kVolumeId)->product().RevertToSnapshot(
+        request, [&](const auto& reply) { is_reverted = reply.ok(); });
+    EXPECT_TRUE(world_.WaitUntil([&] { return is_reverted; }));
+    return server0_.GetReport().disks(0).guest_bytes_total() - initial_bytes;
+  };
+  EXPECT_GE(count_bytes_of_call(), 4 * kMiB);
+  EXPECT_EQ(count_bytes_of_call(), 0);
+}
+
 TEST_F(SnapshotScenario, VolumeWithGuestIsNotReverted) {
   pb::RevertAttachmentRequest request;
   request.set_snapshot_id(CreateSnapshot());

@@ -458,6 +458,7 @@ TEST_F(RestoreTest, LargestLabelFits) {
   layout.set_disk_serial(std::string(20, 's'));
   layout.set_is_disk_serial_explicit(true);
   layout.set_revert_snapshot_id(1);
+  layout.set_revert_sequence(UINT64_MAX);
   EXPECT_LE(MakeReplicaLabel(layout, volume_, position_).ByteSizeLong(), 256);
 }
 

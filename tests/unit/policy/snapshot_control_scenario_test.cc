@@ -2,6 +2,7 @@
 #include "controller/operations/revert_operations.h"
 #include "controller/operations/snapshot_operations.h"
 #include "controller/operations/volume_operations.h"
+#include "policy/replica_labels.h"
 #include "policy/snapshot_health.h"
 #include "tests/simulation/world/stored_snapshots.h"
 #include "tests/unit/mirror/scenario.h"
@@ -241,6 +242,125 @@ TEST_F(SnapshotControlScenario, RestoreDoesNotRepeatAFinishedRevert) {
   DetachGuest();
   RestoreEtcd(backup);
   world_.RunFor(10s);
+  ASSERT_EQ(AttachGuest(), absl::OkStatus());
+  Read();
+}
+
+// The seed selects grants.
+class RevertScenario : public SnapshotControlScenario {
+ protected:
+  RevertScenario() : SnapshotControlScenario(/*seed=*/2) {
+    EXPECT_EQ(TakeSnapshot("target"), absl::OkStatus());
+    ExpectSnapshots();
+    Write();
+    DetachGuest();
+  }
+
+  void StartRevert() { ASSERT_EQ(CallController(RevertSnapshot, MakeRequest("target")), absl::OkStatus()); }
+
+  absl::Status StoreLabel(const pb::VolumeLayout& layout) {
+    const auto store_label = [](const ControllerContext& context, const pb::VolumeLayout& request) {
+      return context.nodes.SetReplicaLabel(request, request.replicas(0));
+    };
+    return CallController(store_label, layout);
+  }
+
+  void ExpectWriteSurvivesRestore(const EtcdContent& backup) {
+    RestoreEtcd(backup);
+    world_.RunFor(10s);
+    ASSERT_EQ(AttachGuest(), absl::OkStatus());
+    Read();
+  }
+};
+
+TEST_F(RevertScenario, LateAnnouncementDoesNotBringBackAFinishedRevert) {
+  const EtcdContent backup = world_.controller().etcd();
+  StartRevert();
+  pb::VolumeLayout announcement = GetVolume().layout();
+  announcement.add_replicas()->set_replica_id(1);
+  FinishRevert("target");
+  Write();
+  DetachGuest();
+  EXPECT_TRUE(absl::IsAborted(StoreLabel(announcement)));
+  ExpectWriteSurvivesRestore(backup);
+}
+
+// Release 3.0.0 can leave such a label.
+TEST_F(RevertScenario, LatestLabelDoesNotRepeatARevertAfterAGuestsAttach) {
+  const EtcdContent backup = world_.controller().etcd();
+  StartRevert();
+  pb::VolumeLayout layout = GetVolume().layout();
+  ASSERT_TRUE(world_.WaitUntil([&] { return !IsBeingReverted(GetVolume()); }));
+  layout.set_revision(GetVolume().layout().revision() + 1);
+  layout.clear_revert_sequence();
+  world_.RunFor(5s);
+  FinishRevert("target");
+  Write();
+  DetachGuest();
+  ASSERT_EQ(StoreLabel(layout), absl::OkStatus());
+  ExpectWriteSurvivesRestore(backup);
+}
+
+TEST_F(RevertScenario, AuditSkipsTheLostRevisionOfALabel) {
+  pb::VolumeLayout layout = GetVolume().layout();
+  layout.set_revision(layout.revision() + (1 << 30));
+  layout.set_iops_limit(1000);
+  const auto store_lost_label = [&](const absl::Status& status) { EXPECT_EQ(status, absl::OkStatus()); };
+  pb::ReplicaRequest request;
+  request.set_disk_id(layout.replicas(0).disk_id());
+  request.set_replica_id(layout.replicas(0).replica_id());
+  request.set_volume_id(kVolumeId);
+  request.set_label(MakeReplicaLabel(layout, GetVolume()).SerializeAsString());
+  server0_.SetReplicaLabel(request, store_lost_label);
+  world_.RunFor(1s);
+  server0_.Crash();
+  server0_.Start();
+  world_.RunFor(30s);
+  EXPECT_EQ(StoreLabel(GetVolume().layout()), absl::OkStatus());
+}
+
+TEST_F(RevertScenario, RevertRevokesTheClientsOfEarlierAttaches) {
+  ASSERT_EQ(AttachGuest(), absl::OkStatus());
+  const uint64_t earlier_sequence = GetVolume().assignment_sequence();
+  DetachGuest();
+  StartRevert();
+  FinishRevert("target");
+  EXPECT_GT(MakeAssignment(GetVolume(), "host1")->min_client_sequence(), earlier_sequence);
+}
+
+TEST_F(RevertScenario, RevertEndsIfAServerDiesAfterItsLastWrite) {
+  for (const int index : {2, 3}) world_.servers()[index].Crash();  // No rebuild is possible.
+  StartRevert();
+  ASSERT_TRUE(world_.scheduler().RunUntil([&] { return GetVolume().layout().revert_snapshot_id() == 0; }));
+  server1_.Crash();
+  EXPECT_TRUE(world_.WaitUntil([&] { return !IsBeingReverted(GetVolume()); }, 90s));
+}
+
+TEST_F(RevertScenario, RevertIsRefusedIfItIsKnownToFail) {
+  world_.controller().UpdateVolume(
+      kVolumeId, [](pb::VolumeRecord& volume, uint64_t) { volume.mutable_layout()->set_has_mismatch(true); });
+  EXPECT_THAT(CallController(RevertSnapshot, MakeRequest("target")).ToString(), testing::HasSubstr("differ"));
+  EXPECT_FALSE(IsBeingReverted(GetVolume()));
+}
+
+TEST_F(SnapshotControlScenario, RevertWithoutACopyFailsAndCanBeAbandoned) {
+  EjectServer1();
+  ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
+  server1_.ClearFaults();
+  ASSERT_TRUE(world_.scheduler().RunUntil(
+      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
+  for (SimulatedHost* host : {&host0_, &host1_}) world_.SetBlocked(*host, server0_, true);
+  DetachGuest();
+  ASSERT_EQ(CallController(RevertSnapshot, MakeRequest("only")), absl::OkStatus());
+  EXPECT_TRUE(absl::IsFailedPrecondition(CallController(AbandonRevert, MakeRequest("only"))));
+  world_.ReplaceDisk(server0_, 0, {});
+  server0_.Start();
+  for (SimulatedHost* host : {&host0_, &host1_}) world_.SetBlocked(*host, server0_, false);
+  ASSERT_TRUE(world_.WaitUntil([&] { return !GetVolume().catalog().revert_error().empty(); }, 300s))
+      << GetVolume().ShortDebugString();
+  EXPECT_THAT(AttachGuest().ToString(), testing::HasSubstr("--abandon"));
+  ASSERT_EQ(CallController(AbandonRevert, MakeRequest("only")), absl::OkStatus());
+  ASSERT_TRUE(world_.WaitUntil([&] { return !IsBeingReverted(GetVolume()); }));
   ASSERT_EQ(AttachGuest(), absl::OkStatus());
   Read();
 }
