@@ -13,6 +13,7 @@ from case_helpers import (KIB, MIB, check_promise, get_released_executable, know
                           upgrade_cluster, wait_for_promise, wait_for_request)
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from harness.loop_file_system import can_mount_loop_devices
+from harness.metrics import scrape_metrics
 
 SECTOR_SIZE = 512
 BLOCK_SIZE = 4 * KIB
@@ -53,6 +54,16 @@ class MirroredVolume:
         """Writes enough data to move the logged checksums into the checksum table."""
         self.write_data(b"\2" * 140 * MIB, 8 * MIB)
         time.sleep(CHECKPOINT_DELAY)
+
+    def wait_until_intent_is_cleared(self):
+        """Waits for the metadata record that a clear stores. The next checkpoint makes the clear durable."""
+        self.cluster.wait_until_healthy()
+        address = self.cluster.list_nodes()["server0"]["metrics_address"]
+        series = 'sidewinder_server_device_operations_total{purpose="metadata_journal"}'
+        for _ in range(2):  # The first record may be the confirmation of an earlier direct write.
+            initial_count = scrape_metrics(address)[series]
+            self.write_data(b"\2" * BLOCK_SIZE, 8 * MIB)  # Causes a clear even if the intent was empty.
+            wait_until(lambda: scrape_metrics(address)[series] > initial_count, "the write intent is cleared")
 
     def restart_server(self):
         self.cluster.run("cluster", "stop", "server0")
@@ -494,6 +505,8 @@ def test_outdated_checksum_does_not_prove_a_stale_sector(start_cluster, exit_sta
     volume = MirroredVolume(start_cluster, exit_stack, **options)
     cluster, old_data, new_data = volume.cluster, os.urandom(2 * MIB), os.urandom(BLOCK_SIZE)
     volume.write_data(old_data)
+    if not release:  # The release lacks the metric, and its resync passes the sector with any intent.
+        volume.wait_until_intent_is_cleared()
     volume.write_checksum_pages()
     page_offset = volume.get_checksum_table_offset()
     disk_file = exit_stack.enter_context(open(volume.get_disk_report()["path"], "r+b"))

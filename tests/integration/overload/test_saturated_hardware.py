@@ -69,10 +69,11 @@ def test_thaw_on_a_nearly_full_shared_device_heals(exit_stack, tmp_path):
 @pytest.mark.skipif(len(CPUS) < 4, reason="needs two CPUs for the cluster and two for the load")
 def test_goodput_holds_when_hosts_and_servers_overload_their_cpus(start_cluster, start_load, exit_stack):
     exit_stack.callback(os.sched_setaffinity, 0, CPUS)
-    os.sched_setaffinity(0, CPUS[:2])
+    # Concurrent tests run busy loops on the first two CPUs.
+    os.sched_setaffinity(0, CPUS[-2:])
     cluster = start_cluster(servers=2, hosts=100, disks_per_server=6, disk_size="8T",
                             set=["server.bandwidth=768M"])
-    os.sched_setaffinity(0, CPUS[2:4])
+    os.sched_setaffinity(0, CPUS[-4:-2])
     load = start_load(cluster.create_attached_volumes(100), rate=3000, threads=2, prefill=True, connections=4)
     earlier_count = len(cluster.list_ejections())
     for server in ("server0", "server1"):

@@ -548,7 +548,7 @@ void RunLayerScenarios(LayerFaults faults, uint64_t default_seed_count) {
     std::cout << name << ": " << count << "\n";
 }
 
-TEST(StoreLayerCrashTest, LayersKeepTheirContents) { RunLayerScenarios({}, 100); }
+TEST(StoreLayerCrashTest, LayersKeepTheirContents) { RunLayerScenarios({}, 150); }
 
 TEST(StoreLayerCrashTest, TransientReadErrorsDestroyNothing) {
   RunLayerScenarios({.has_read_errors = true}, 40);
