@@ -19,8 +19,8 @@ def create_rise_patterns(*work_kinds):
             for kind in work_kinds]
 
 
-def create_case(program, test_name, *mark_arguments, **bounds):
-    return pytest.param(program, test_name, marks=known_bug(*mark_arguments, **bounds),
+def create_case(program, test_name, *mark_arguments, **mark_options):
+    return pytest.param(program, test_name, marks=known_bug(*mark_arguments, **mark_options),
                         id=test_name.partition("DISABLED_")[2])
 
 
@@ -47,6 +47,16 @@ OPEN_BUGS = [
                 r"Failed goodput falls from \S+ at 1200 IOPS to (?P<goodput>\S+) at 4000 IOPS",
                 *create_rise_patterns("polls", "cpu_ms"),
                 goodput=(700, 1200), polls=(0, 0.12), cpu_ms=(0, 1.4)),
+    create_case("overload_test", "SaturationTest.DISABLED_ThawOnAnOverloadedDevice",
+                "on a device at twice its capacity, resyncs take minutes and can eject a healthy replica",
+                r"Failed heal takes (?P<heal_seconds>\d+) s",
+                r"Failed false_ejection_count=(?P<ejection_count>\d+)",
+                heal_seconds=(120, 600), ejection_count=(1, 2)),
+    # It is a race, because any change of the random stream selects other failing seeds.
+    create_case("overload_test", "LaggingServerTest.DISABLED_EqualSharedLimitsUnderLagInOtherSeeds",
+                "random pauses of two saturated servers eject a healthy replica",
+                r"Expected equality of these values: ejection_count Which is: (?P<count>\d+) 0 seed=\d+",
+                count=(1, 3), is_race=True),
     create_case("replica_test", "BackgroundLimiterTest.DISABLED_DiskSlowsDownBetweenBandwidthChecks",
                 "without disk_bandwidth, a resync exceeds 20% of a disk that slows down, for up to 2 s",
                 r"Expected: \(\w+_window_.AddBytes.* <= \(window_limit\), actual: (?P<byte_count>\d+) vs \d+",
@@ -68,6 +78,9 @@ OPEN_BUGS = [
     create_case("mirror_test", "EjectionTest.DISABLED_HungWriteAfterTwoPausesIsEjectedInTime",
                 "two pauses of a server count as a lack of CPU time, which delays an ejection",
                 create_violation_pattern('wait over 2 s: [^"]*')),
+    create_case("mirror_test", "EjectionRulesTest.DISABLED_LaggingSuspectIsEjectedInTime",
+                "a lag of 100 ms postpones the ejection of a slow replica to 2.5 s",
+                LONG_WAIT, wait_ms=(2000, 2500)),
     create_case("mirror_test", "DelayedAttachTest.DISABLED_ReplicaGoesSilentBesideASlowSurvivor",
                 "after a host restart, a silent replica beside a survivor of 900 ms causes a wait of 2.8 s",
                 LONG_WAIT, wait_ms=(2000, 3500)),

@@ -54,7 +54,8 @@ OverloadResult CheckFaultTargets(LoadedCluster& cluster, const std::vector<StepR
   OverloadResult result;
   const int false_ejection_count = cluster.CountFalseEjections(targets.impaired_server);
   if (cluster.world().IsStopped()) result.missed_targets.push_back(cluster.world().violation());
-  if (false_ejection_count > 0) result.missed_targets.emplace_back("false ejection");
+  if (false_ejection_count > 0)
+    result.missed_targets.push_back(fmt::format("false_ejection_count={}", false_ejection_count));
   if (targets.bounds_wait && cluster.GetLongestWait() > Guest::kPromisedLatency)
     result.missed_targets.emplace_back("wait");
   result.description = fmt::format("max_wait_ms={} ejections={} false_ejections={} unhealthy={}",
@@ -86,7 +87,8 @@ OverloadResult RunThaw(uint64_t seed, Duration freeze_duration) {
 
 // Guests offer about twice what one device under six disks serves, and server0 freezes for 4 s.
 OverloadResult RunOverloadedThaw(uint64_t seed) {
-  constexpr Duration kHealTimeout = 120s;
+  constexpr Duration kHealTarget = 120s;
+  constexpr Duration kHealTimeout = 600s;
   LoadedCluster cluster(
       {.seed = seed, .server_count = 3, .disks_per_server = 2, .volume_count = 6, .has_common_server = true},
       /*volume_size=*/32 * kMiB);
@@ -95,11 +97,16 @@ OverloadResult RunOverloadedThaw(uint64_t seed) {
   std::vector steps{cluster.RunStep("steady", 4s)};
   cluster.world().servers()[0].PauseDisks(4s);
   steps.push_back(cluster.RunStep("freeze", 4s));
-  for (Duration time{}; time < kHealTimeout && cluster.CountUnhealthyVolumes() > 0; time += 10s)
+  Duration time{};
+  for (; time < kHealTimeout && cluster.CountUnhealthyVolumes() > 0; time += 10s)
     steps.push_back(cluster.RunStep(fmt::format("thaw+{}s", time / 1s), 10s));
   OverloadResult result =
       CheckFaultTargets(cluster, steps, {.impaired_server = "server0", .bounds_wait = false});
-  if (cluster.CountUnhealthyVolumes() > 0) result.missed_targets.emplace_back("heal");
+  if (cluster.CountUnhealthyVolumes() > 0) {
+    result.missed_targets.emplace_back("heal");
+  } else if (time > kHealTarget) {
+    result.missed_targets.push_back(fmt::format("heal takes {} s", time / 1s));
+  }
   return result;
 }
 

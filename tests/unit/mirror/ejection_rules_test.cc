@@ -70,10 +70,15 @@ TEST(EjectionRulesTest, ConfirmedLackOfCapacityOverridesTheQueue) {
   ExpectDecision(evidence, EjectionDecision::Cause::kLowCapacity, 2500ms);
 }
 
-TEST(EjectionRulesTest, WaitForTheCpuIsQueueTime) {
+// An open bug: the suspect's wait for the CPU counts as queue time, although the survivor keeps up.
+TEST(EjectionRulesTest, DISABLED_LaggingSuspectIsEjectedInTime) {
   BlockedWriteEvidence evidence = CreateLateWriteEvidence();
   evidence.server_lag = 100ms;
-  ExpectDecision(evidence, EjectionDecision::Cause::kSlowDevice, 2500ms);
+  const EjectionDecision decision = SelectEarliestDecision(ApplyEjectionRules(evidence)).value();
+  EXPECT_EQ(decision.cause, EjectionDecision::Cause::kSlowDevice);
+  EXPECT_EQ(decision.survivor_mask, 1U);
+  EXPECT_GE(decision.commit_time, evidence.request_deadline);
+  EXPECT_LT((decision.commit_time - kBlockedWriteTime) / 1ms, 2000);
 }
 
 TEST(EjectionRulesTest, LaggingSurvivorPostponesAStall) {

@@ -96,9 +96,9 @@ TEST(LaggingServerTest, RecoveredSurvivorExcusesNoStoppedServer) {
 }
 
 // Each server has four disks behind one limit, and pauses at random for up to 200 ms.
-TEST(LaggingServerTest, EqualSharedLimitsUnderLag) {
+void ExpectNoEjectionUnderEqualSharedLimits(uint64_t seed) {
   ConfigureTrace(spdlog::level::err);
-  World world({.seed = 7,
+  World world({.seed = seed,
                .disks_per_server = 4,
                .host_count = 1,
                .volume_count = 12,
@@ -121,8 +121,17 @@ TEST(LaggingServerTest, EqualSharedLimitsUnderLag) {
     for (QueuedLoad& load : loads) load.Advance(/*is_active=*/true);
     world.RunFor(1ms);
   }
-  for (const MirrorEvent& event : world.mirror_events())
-    ASSERT_NE(event.kind, MirrorEvent::Kind::kEjected) << event.detail;
+  EXPECT_EQ(world.violation(), "");
+  const auto ejection_count =
+      std::ranges::count(world.mirror_events(), MirrorEvent::Kind::kEjected, &MirrorEvent::kind);
+  EXPECT_EQ(ejection_count, 0) << "seed=" << seed;
+}
+
+TEST(LaggingServerTest, EqualSharedLimitsUnderLag) { ExpectNoEjectionUnderEqualSharedLimits(7); }
+
+// An open bug: one or two seeds in 60 eject a healthy replica.
+TEST(LaggingServerTest, DISABLED_EqualSharedLimitsUnderLagInOtherSeeds) {
+  for (uint64_t seed = 8; seed < 18; ++seed) ExpectNoEjectionUnderEqualSharedLimits(seed);
 }
 
 }  // namespace

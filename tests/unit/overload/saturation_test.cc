@@ -37,7 +37,9 @@ void ExpectSaturationCasePasses(const std::string& name, uint64_t seed_count = 1
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
     const OverloadResult result = GetSaturationCases().at(name)(seed);
     for (const std::string& missed_target : result.missed_targets) ADD_FAILURE() << missed_target;
-    if (!result.missed_targets.empty()) std::cout << "seed=" << seed << " " << result.description << "\n";
+    if (result.missed_targets.empty()) continue;
+    std::cout << "seed=" << seed << " " << result.description << "\n";
+    return;
   }
 }
 
@@ -73,6 +75,10 @@ TEST(SaturationTest, DISABLED_WorkUnderRisingLoadOnManyDisks) {
 }
 
 TEST(SaturationTest, DISABLED_WorkUnderRisingLoadOnASharedCpu) { ExpectSaturationCasePasses("work-cpu"); }
+
+TEST(SaturationTest, DISABLED_ThawOnAnOverloadedDevice) {
+  ExpectSaturationCasePasses("thaw-overload", /*seed_count=*/6);
+}
 
 }  // namespace
 }  // namespace sidewinder
