@@ -10,7 +10,7 @@ namespace sidewinder {
 enum class TrafficClass : uint8_t { kGuest, kBackground, kMetadata };
 
 enum class Durability : uint8_t {
-  kDurable,   // On the medium at completion. Says nothing about other writes.
+  kDurable,   // On the medium at completion. A failure may affect volatile writes as that of a flush does.
   kVolatile,  // Power loss may drop or tear it, sector by sector, until a later Flush completes.
 };
 

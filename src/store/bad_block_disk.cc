@@ -257,10 +257,13 @@ void BadBlockDisk::MoveBlocks(const TransferPointer& transfer) {
     Transfer::Block& block = transfer->blocks[index];
     const uint64_t spare_offset = spare_offsets[index];
     device_.Write(spare_offset, {transfer->GetData(block)}, Durability::kDurable, transfer->traffic_class,
-                  [this, &block, spare_offset, done = std::move(done)](const absl::Status& status) mutable {
+                  [this, &error = transfer->error, &block, spare_offset,
+                   done = std::move(done)](const absl::Status& status) mutable {
                     block.is_done = status.ok();
                     if (block.is_done) {
                       remap_table_.RemapBlock(block.offset, spare_offset);
+                    } else if (absl::IsResourceExhausted(status)) {
+                      error = status;  // The next attempt takes the same spare block.
                     } else {
                       replacement_offsets_.erase(block.device_offset);  // The spare block may be bad too.
                     }

@@ -21,10 +21,12 @@ constexpr uint64_t kReplicaHeaderSize = 96;
 constexpr uint64_t kRunSize = 10;
 constexpr uint64_t kVersionSumSize = 10;
 constexpr uint64_t kWriteSize = 32;
+constexpr uint64_t kSectorRunSize = 12;
+constexpr uint64_t kPageVersionSize = 5;
 constexpr uint64_t kRetainedBlockSize = kBlockSize + 160;
 constexpr uint64_t kMaxLogGeneration = uint64_t{1} << 48;  // Block numbers must not overflow.
 // The flushes and commits of a checkpoint, and their share of its progress.
-constexpr int kMaxStepCount = 7;
+constexpr int kMaxStepCount = 8;
 constexpr double kStepShare = 0.4;
 
 using EncodedRuns = google::protobuf::RepeatedField<uint32_t>;
@@ -220,6 +222,22 @@ void EncodeLogPosition(const StoreState& state, pb::Checkpoint& checkpoint) {
   checkpoint.set_released_page_count(progress.released_page_count);
 }
 
+// Each of these lists takes at most a quarter of the slot's free space, and is truncated beyond that.
+void EncodeTruncatedLists(const StoreState& state, pb::Checkpoint& checkpoint) {
+  checkpoint.clear_poisoned_sector_runs();
+  checkpoint.clear_excess_page_versions();
+  std::vector<ByteRange> ranges = state.split_blocks.poisoned_ranges().GetRuns();
+  std::vector<PageVersion> versions = state.checksums.versions().ListExcessVersions();
+  if (ranges.empty() && versions.empty()) return;
+  const uint64_t slot_size = state.layout.GetCheckpointSlotSize();
+  const uint64_t list_size = (slot_size - std::min(slot_size, checkpoint.ByteSizeLong() + kBlockSize)) / 4;
+  ranges.resize(std::min(ranges.size(), list_size / kSectorRunSize));
+  *checkpoint.mutable_poisoned_sector_runs() =
+      EncodeRuns<google::protobuf::RepeatedField<uint64_t>>(ranges, kSectorSize);
+  versions.resize(std::min(versions.size(), list_size / kPageVersionSize));
+  checkpoint.mutable_excess_page_versions()->Assign(versions.begin(), versions.end());
+}
+
 pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& options) {
   pb::Checkpoint checkpoint;
   for (const WriteMark mark : state.mounts) *checkpoint.add_mounts() = EncodeMount(mark);
@@ -247,6 +265,15 @@ pb::Checkpoint BuildCheckpoint(StoreState& state, const CheckpointOptions& optio
     EncodeReplica(replica, limits, message);
   }
   return checkpoint;
+}
+
+void WriteNextSlot(StoreState& state, Task on_durable) {
+  pb::Checkpoint& checkpoint = state.last_checkpoint;
+  checkpoint.set_checkpoint_number(checkpoint.checkpoint_number() + 1);
+  state.cache.RecordCheckpointStep();
+  state.disk.Write(GetCheckpointOffset(state.layout, checkpoint),
+                   {EncodeCheckpoint(state.superblock, checkpoint)}, Durability::kDurable,
+                   TrafficClass::kMetadata, RunOnSuccess(std::move(on_durable)));
 }
 
 // One checkpoint. The methods are its steps, in order. Those from StartRound to FinishRound repeat until the
@@ -279,12 +306,14 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
   }
 
   // Split blocks are listed when they are complete. The other blocks drain first, or a write could split one
-  // of them after the list is fixed.
+  // of them after the list is fixed. A partly written block without checksums is not split, but its
+  // completion may still retain it.
   void StartRound() {
     auto seal_log = [self = shared_from_this()] {
       self->state.checksums.SealLog([self] { self->ListPartlyWrittenBlocks(); });
     };
-    state.cache.GetBlockCounts().undrained_split == 0 ? seal_log() : state.cache.AwaitDrain(seal_log);
+    const WriteBackCache::BlockCounts& counts = state.cache.GetBlockCounts();
+    counts.undrained_split + counts.undrained_incomplete == 0 ? seal_log() : state.cache.AwaitDrain(seal_log);
   }
 
   // Runs at the seal, so each change so far is in the log, in the list, retained, or left for another round.
@@ -295,6 +324,8 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
     EncodeLogPosition(state, checkpoint);
     EncodeRetainedSectors(state.cache, checkpoint);
     state.has_retained_sectors |= !checkpoint.retained_sectors().empty();
+    EncodeTruncatedLists(state, previous);
+    EncodeTruncatedLists(state, checkpoint);
     size_t max_block_count = 0;
     if (state.cache.GetBlockCounts().undrained_split > 0) {
       max_block_count = std::min(GetSplitBlockCapacity(state.layout, checkpoint),
@@ -333,7 +364,7 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
     if (is_drained && table_pages.empty()) return CommitBothSlots();
     EncodeSplitBlocks(state.layout, split_list.blocks, &ListedBlock::initial_checksums,
                       state.last_checkpoint);
-    CommitCheckpoint(state, [self = shared_from_this(), is_drained] {
+    CommitLastCheckpoint([self = shared_from_this(), is_drained] {
       self->FinishStep();
       is_drained ? self->WriteTablePages() : self->WriteSplitBlocks();
     });
@@ -358,8 +389,7 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
     state.cache.HoldReleasedBlocks();
     if (!NeedsAnotherRound()) return table_pages.empty() ? CommitBothSlots() : WriteTablePages();
     CountRareBranch("store.split_list_repeated");
-    // The next seal may overwrite log blocks that only the other slot refers to.
-    CommitCheckpoint(state, [self = shared_from_this()] { self->StartRound(); });
+    StartRound();
   }
 
   void WriteTablePages() {
@@ -379,19 +409,19 @@ struct CheckpointWriter : std::enable_shared_from_this<CheckpointWriter> {
     });
   }
 
-  // If one slot is damaged later, the other must not lead to journal segments that have been reused.
   void CommitBothSlots() {
     FinishStep();
     checkpoint.set_checkpoint_number(state.last_checkpoint.checkpoint_number());
     state.last_checkpoint = std::move(checkpoint);
     state.has_retained_sectors = !state.last_checkpoint.retained_sectors().empty();
-    CommitCheckpoint(state, [self = shared_from_this()] {
-      self->FinishStep();
-      CommitCheckpoint(self->state, [self] {
-        self->state.checksums.FinishCheckpoint(self->state.last_checkpoint.converted_page_count());
-        self->on_durable();
-      });
+    CommitLastCheckpoint([self = shared_from_this()] {
+      self->state.checksums.FinishCheckpoint(self->state.last_checkpoint.converted_page_count());
+      self->on_durable();
     });
+  }
+
+  void CommitLastCheckpoint(Task on_committed) {
+    CommitCheckpoint(state, std::move(on_committed), [self = shared_from_this()] { self->FinishStep(); });
   }
 
   StoreState& state;
@@ -415,19 +445,19 @@ CheckpointProgress WriteCheckpoint(StoreState& state, CheckpointOptions options,
   return [writer] { return writer->GetProgress(); };
 }
 
-void CommitCheckpoint(StoreState& state, Task on_durable) {
-  pb::Checkpoint& checkpoint = state.last_checkpoint;
-  checkpoint.set_checkpoint_number(checkpoint.checkpoint_number() + 1);
-  state.cache.RecordCheckpointStep();
+void CommitCheckpoint(StoreState& state, Task on_durable, Task on_first_slot) {
   auto finish = [&state, on_durable = std::move(on_durable)]() mutable {
+    state.committed_checkpoint_number = state.last_checkpoint.checkpoint_number() - 1;
     if (!state.last_checkpoint.reserved_extent_runs().empty())
       state.device.remap_table().AddSpareBlocks(state.area);
     state.checksums.versions().SetVersionLimit(state.last_checkpoint.page_version_limit());
     on_durable();
   };
-  state.disk.Write(GetCheckpointOffset(state.layout, checkpoint),
-                   {EncodeCheckpoint(state.superblock, checkpoint)}, Durability::kDurable,
-                   TrafficClass::kMetadata, RunOnSuccess(std::move(finish)));
+  WriteNextSlot(state,
+                [&state, on_first_slot = std::move(on_first_slot), finish = std::move(finish)]() mutable {
+                  on_first_slot();
+                  WriteNextSlot(state, std::move(finish));
+                });
 }
 
 absl::Status LoadCheckpoint(StoreState& state) {
@@ -448,6 +478,10 @@ absl::Status LoadCheckpoint(StoreState& state) {
     }
   }
   SW_RETURN_IF_ERROR(LoadLayers(state));
+  if (!DecodeRuns(checkpoint.poisoned_sector_runs(), kSectorSize,
+                  state.layout.GetExtentOffset(state.layout.extent_count),
+                  [&](ByteRange range) { state.split_blocks.poisoned_ranges().Add(range); }))
+    return absl::DataLossError("the checkpoint's poisoned_sector_runs exceed the disk");
   SW_RETURN_IF_ERROR(DecodeReservedArea(checkpoint, state));
   if (checkpoint.version_table_block_count() <= state.area.GetVersionBlockCount()) return absl::OkStatus();
   return absl::DataLossError(
@@ -474,7 +508,8 @@ std::vector<uint64_t> DecodeTableVersionSums(const pb::Checkpoint& checkpoint) {
 VersionTableSummary DecodeVersionSummary(const pb::Checkpoint& checkpoint) {
   return {checkpoint.version_table_block_count(),
           {checkpoint.version_table_sums().begin(), checkpoint.version_table_sums().end()},
-          checkpoint.page_version_limit()};
+          checkpoint.page_version_limit(),
+          {checkpoint.excess_page_versions().begin(), checkpoint.excess_page_versions().end()}};
 }
 
 }  // namespace sidewinder

@@ -18,8 +18,10 @@ using CheckpointProgress = absl::AnyInvocable<double() const>;
 // records. One checkpoint at a time.
 CheckpointProgress WriteCheckpoint(StoreState& state, CheckpointOptions options, Task on_durable);
 
-// Stores `state.last_checkpoint` under the next checkpoint number, and nothing else.
-void CommitCheckpoint(StoreState& state, Task on_durable);
+// Stores `state.last_checkpoint`, and nothing else, in both slots in turn, under the next two checkpoint
+// numbers. No write may depend on it before `on_durable`, so a mount can take either slot.
+void CommitCheckpoint(
+    StoreState& state, Task on_durable, Task on_first_slot = [] {});
 
 // Restores what `state.last_checkpoint` holds. Claims no extents.
 absl::Status LoadCheckpoint(StoreState& state);

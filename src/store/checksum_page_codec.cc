@@ -40,6 +40,23 @@ bool ChecksumPageCodec::HasBlockMarker(std::span<const SectorChecksum> checksums
   return false;
 }
 
+// A word of a marker may be the checksum of old data, or come from a misdirected page. An entry verifies the
+// former, and marks no sector.
+void ChecksumPageCodec::CombinePartlyMarkedBlocks(std::span<SectorChecksum> checksums) const {
+  for (; !checksums.empty(); checksums = checksums.subspan(kSectorsPerBlock)) {
+    const std::span<SectorChecksum> words = checksums.first(kSectorsPerBlock);
+    for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+      if (!marker_codec_.DecodeSectorMarker(index, words[index])) continue;
+      if (HasUnknownChecksum(words)) {
+        words[index] = kUnknownChecksum;
+      } else {
+        std::ranges::copy(marker_codec_.WidenEntry(CombineChecksums(words)), words.begin());
+        break;
+      }
+    }
+  }
+}
+
 void ChecksumPageCodec::EncodePage(const StoredPage& stored_page, PageVersion version,
                                    const PageInheritance& inheritance, PageChecksums& checksums) const {
   for (size_t sector = 0; sector < inheritance.sectors.size(); ++sector) {
@@ -66,13 +83,15 @@ DecodedPage ChecksumPageCodec::DecodePage(const StoredPage& stored_page, PageVer
              stamp == MakeStamp(stored_page, sector, StampKind::kOwnVersion, version);
     };
     const auto inherited_version = static_cast<PageVersion>(second_stamp);
-    if (!is_current(first_stamp) && !is_current(second_stamp) &&
-        (min_version > 0 || !stored_page.is_sector_page || HasBlockMarker(entries))) {
+    const bool has_stamp = is_current(first_stamp) || is_current(second_stamp);
+    if (!has_stamp && (min_version > 0 || !stored_page.is_sector_page || HasBlockMarker(entries))) {
       page.is_outdated |= min_version > 0 || stored_page.is_sector_page;
       std::ranges::fill(entries, kUnknownChecksum);
-    } else if (second_stamp != first_stamp &&
-               second_stamp ==
-                   MakeStamp(stored_page, sector, StampKind::kInheritedVersion, inherited_version)) {
+      continue;
+    }
+    if (!has_stamp) CombinePartlyMarkedBlocks(entries);
+    if (second_stamp != first_stamp &&
+        second_stamp == MakeStamp(stored_page, sector, StampKind::kInheritedVersion, inherited_version)) {
       page.inheritance.sectors[sector] = true;
       page.inheritance.min_version = inherited_version;
     }

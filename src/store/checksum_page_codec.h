@@ -74,6 +74,7 @@ class ChecksumPageCodec {
 
   uint64_t MakeStamp(const StoredPage& stored_page, size_t sector, StampKind kind, PageVersion version) const;
   bool HasBlockMarker(std::span<const SectorChecksum> checksums) const;
+  void CombinePartlyMarkedBlocks(std::span<SectorChecksum> checksums) const;
 
   const uint64_t checksum_seed_;
   const BlockMarkerCodec marker_codec_;

@@ -213,8 +213,7 @@ void ExtentMap::CountUnprotectedUnits(const ExtentEntry& entry, int sign) {
 
 void ExtentMap::UnpinExtent(ExtentIndex extent) {
   const auto pin_count = pin_counts_.find(extent);
-  if (--pin_count->second > 0) return;
-  pin_counts_.erase(pin_count);
+  if (--pin_count->second == 0) pin_counts_.erase(pin_count);
   ReleaseIfUnused(extent);
 }
 
@@ -232,13 +231,15 @@ void ExtentMap::UnmapExtent(const ExtentEntry& entry) {
 
 void ExtentMap::ReleaseIfUnused(ExtentIndex extent) {
   const ExtentEntry entry = table_.GetEntry(extent);
-  if (entry.valid_units != 0 || pin_counts_.contains(extent)) return;
+  if (entry.valid_units != 0) return static_cast<void>(pinned_empty_extents_.erase(extent));
+  if (pin_counts_.contains(extent)) return static_cast<void>(pinned_empty_extents_.insert(extent));
   // Replay may need the contents of a replacement, or of the extent that it replaced.
   const bool is_mapped = FindExtent(entry.layer_number, entry.logical_index * layout_.extent_size) == extent;
   if (is_mapped) UnmapExtent(entry);
   table_.SetEntry(extent, {});
   checksummed_units_.erase(extent);
   allocator_.ReleaseExtent(extent, /*is_reusable=*/is_mapped);
+  if (pinned_empty_extents_.erase(extent) > 0) on_unpinned_();
 }
 
 }  // namespace sidewinder

@@ -4,6 +4,8 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "absl/functional/any_invocable.h"
 #include "absl/functional/function_ref.h"
 #include "store/extent_allocator.h"
 #include "store/extent_table.h"
@@ -96,6 +98,10 @@ class ExtentMap {
 
   void PinExtent(ExtentIndex extent) { ++pin_counts_[extent]; }
   void UnpinExtent(ExtentIndex extent);
+  // True if an extent has lost its valid units, and only pins delay its release.
+  bool HasPinnedEmptyExtent() const { return !pinned_empty_extents_.empty(); }
+  // `handler` runs at the release of such an extent, and must not change this map.
+  void SetUnpinHandler(absl::AnyInvocable<void()> handler) { on_unpinned_ = std::move(handler); }
 
  private:
   void IndexLayer(LayerNumber layer_number, std::vector<uint64_t> mappings);
@@ -112,6 +118,8 @@ class ExtentMap {
   // By layer and logical index. No inner map is empty.
   absl::flat_hash_map<LayerNumber, absl::btree_map<uint32_t, ExtentIndex>> extents_;
   absl::flat_hash_map<ExtentIndex, uint32_t> pin_counts_;
+  absl::flat_hash_set<ExtentIndex> pinned_empty_extents_;
+  absl::AnyInvocable<void()> on_unpinned_ = [] {};
   absl::flat_hash_map<LayerNumber, int64_t> unprotected_unit_counts_;
   absl::flat_hash_map<ExtentIndex, uint64_t> checksummed_units_;  // Of unprotected extents.
 };

@@ -76,6 +76,12 @@ std::vector<uint64_t> ExtentTable::GetVersionSums() const {
   return ComputeVersionSums(versions);
 }
 
+uint64_t ExtentTable::GetHighestVersion() const {
+  uint64_t version = 0;
+  for (const std::unique_ptr<Page>& page : pages_) version = std::max(version, page->version);
+  return version;
+}
+
 std::vector<EncodedPage> ExtentTable::TakeDirtyPages(uint64_t version) {
   std::vector<EncodedPage> encoded_pages;
   for (uint32_t page = 0; dirty_page_count_ > 0; ++page) {

@@ -49,6 +49,7 @@ class ExtentTable {
   std::vector<EncodedPage> TakeDirtyPages(uint64_t version);
   void SetAllPagesDirty();
   std::vector<uint64_t> GetVersionSums() const;  // See ComputeVersionSums.
+  uint64_t GetHighestVersion() const;
   uint64_t GetDirtySize() const { return dirty_page_count_ * kBlockSize; }
 
  private:

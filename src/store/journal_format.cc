@@ -110,6 +110,7 @@ std::optional<uint64_t> DecodePayloads(const Buffer& bytes, uint64_t seed, const
     offset += entry.payload.size();
     ForEachMismatchedSector(entry.GetSectors(), entry.checksums, [&](std::span<uint8_t> sector) {
       poison.FillSectors(sector);
+      entry.has_poisoned_payload = true;
       entry.damage = std::max(entry.damage, IsUnreadable(segment, sector) ? PayloadDamage::kUnreadable
                                                                           : PayloadDamage::kMismatch);
     });

@@ -32,8 +32,9 @@ enum class RecordType : uint32_t {
   kStagedWrite = 9,  // As kWrite, but the payload is in the extent `operand`, which a kRelocation may adopt.
   // `layer_number` becomes the replica's head. The payload is a pb::Layer with the label of the previous one.
   kSeal = 10,
-  kSetLayer = 11,     // The payload is a pb::Layer that is filling, confirmed or deleted.
-  kRemoveLayer = 12,  // Its parent takes over its children.
+  kSetLayer = 11,  // The payload is a pb::Layer that is filling, confirmed or deleted.
+  kRemoveLayer =
+      12,  // Its parent takes over its children. The operand is the lowest valid checkpoint number.
   kWriteZeroMarkers =
       13,  // As kWriteZeroes, but the units of `range` become valid in `extent`. `operand` is as for kWrite.
   kSetZeroBits = 14,  // As kWriteZeroes, and sets the zero bits `operand` in the entry of `extent`.
@@ -117,6 +118,7 @@ struct JournalEntry {
   Buffer payload;             // Of a kRelocation, only the last part, which has not been staged.
   SectorChecksums checksums;  // Of all the record's sectors. A direct write of format 1 has none.
   PayloadDamage damage = PayloadDamage::kNone;  // The worst that decoding found. It poisons those sectors.
+  bool has_poisoned_payload = false;  // Set with `damage`, and for a damaged payload of a kStagedWrite.
 
   // The part of the replica that GetSectors() holds.
   ByteRange GetPayloadRange() const {

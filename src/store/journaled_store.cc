@@ -20,12 +20,19 @@ constexpr size_t kMaxRetriedMetadataCount = 16;
 
 // Only the latest write of each byte is visible here, which is why a write inherits its predecessors'
 // failure.
-bool OverlapsFailedMutation(const ReplicaHandle& handle, ByteRange range) {
+bool OverlapsFailedMutation(const ReplicaHandle& handle, const std::list<Mutation>& mutations,
+                            ByteRange range) {
   if (handle.failed_mutation_count == 0) return false;
+  const auto is_failed_change = [&](const Mutation& write) {
+    return write.handle == &handle && write.failure_number != 0 && write.GetChangedRange().Overlaps(range);
+  };
   bool has_failure = false;
-  handle.order.ForEachOverlap(
-      range, [&](ByteRange, const Mutation& write) { has_failure |= write.failure_number != 0; });
-  return has_failure;
+  bool has_failed_relocation = false;  // It hides the writes before it.
+  handle.order.ForEachOverlap(range, [&](ByteRange, const Mutation& write) {
+    has_failure |= is_failed_change(write);
+    has_failed_relocation |= write.failure_number != 0 && write.staged_size > 0;
+  });
+  return has_failure || (has_failed_relocation && std::ranges::any_of(mutations, is_failed_change));
 }
 
 }  // namespace
@@ -52,6 +59,9 @@ JournaledStore::JournaledStore(EventLoop& loop, std::unique_ptr<StoreState> stat
       [this](const absl::Status& status) { status.ok() ? AdmitWaitingRequests() : HandleDiskError(status); });
   state_->cache.SetClient(
       {[this] { return CountOutstandingWrites(); }, [this] { return journal_.GetFillRatio(); }});
+  state_->extents.SetUnpinHandler([this] {
+    if (!waiting_for_extents_.empty()) loop_.Post(scope_.Bind([this] { AdmitWaitingRequests(); }));
+  });
   trimmer_.StartTrimming();
   ScheduleExtentRelease();
   snapshots_.merger().ScheduleMerges();
@@ -210,7 +220,7 @@ void JournaledStore::StartRead(BlockedRead read) {
   const ReplicaHandle* handle = FindUsableHandle(read.replica_id);
   if (handle == nullptr)
     return PostResult(std::move(read.callback), MakeReplicaNotFoundError(read.replica_id));
-  if (OverlapsFailedMutation(*handle, read.range)) {
+  if (OverlapsFailedMutation(*handle, pipeline_.mutations(), read.range)) {
     CountRareBranch("store.read_waits_for_retry");
     read.earlier_attempt_count = state_->disk.GetAttemptCount();
     return blocked_reads_.push_back(std::move(read));
@@ -397,8 +407,9 @@ bool JournaledStore::LacksExtents(const Request& request) {
 }
 
 bool JournaledStore::AwaitsExtents(const Request& request) {
-  const bool expects_free_extents =
-      state_->extents.allocator().IsReclaiming() || relocations_.GetReplacementCount() > 0;
+  const bool expects_free_extents = state_->extents.allocator().IsReclaiming() ||
+                                    state_->extents.HasPinnedEmptyExtent() ||
+                                    relocations_.GetReplacementCount() > 0;
   if (!expects_free_extents || !LacksExtents(request)) return false;
   checkpoints_.ReclaimSpace();
   return true;
@@ -530,7 +541,7 @@ void JournaledStore::HandleApplied(const Mutation& mutation) {
   mark_writer_.ScheduleWrite();
   for (BlockedRead& read : std::exchange(blocked_reads_, {})) {
     const ReplicaHandle* handle = FindUsableHandle(read.replica_id);
-    if (handle != nullptr && OverlapsFailedMutation(*handle, read.range)) {
+    if (handle != nullptr && OverlapsFailedMutation(*handle, pipeline_.mutations(), read.range)) {
       blocked_reads_.push_back(std::move(read));
     } else {
       StartRead(std::move(read));

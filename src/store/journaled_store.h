@@ -152,7 +152,8 @@ class JournaledStore final : public Store, private MutationQueue {
   ExtentTrimmer trimmer_;
   CheckpointScheduler checkpoints_;
   MarkWriter mark_writer_{loop_, state_->device, state_->disk, state_->superblock.checksum_seed, [this] {
-                            return StoredMark{GetWriteMark(), sequences_.GetCompletedSequence()};
+                            return StoredMark{GetWriteMark(), sequences_.GetCompletedSequence(),
+                                              state_->device.remap_table().GetStoredCount()};
                           }};
   LayeredSnapshotStore snapshots_{
       loop_, *state_, *this, reader_, relocations_, checkpoints_, pipeline_.mutations()};

@@ -74,7 +74,10 @@ void LayerMerger::SubmitRemoval(LayerNumber number) {
     CountRareBranch("store.layer_removed");
     mutation.handle = handle;
     mutation.range = kWholeReplicaRange;
-    mutation.entries.push_back({{.type = RecordType::kRemoveLayer, .layer_number = number}});
+    // The record is valid only after the checkpoints of the merge.
+    mutation.entries.push_back({{.type = RecordType::kRemoveLayer,
+                                 .layer_number = number,
+                                 .operand = context_.state.committed_checkpoint_number}});
     return absl::OkStatus();
   };
   auto retry_on_error = [this](const absl::Status& status) {

@@ -147,10 +147,10 @@ uint64_t GetCheckpointOffset(const StoreLayout& layout, const pb::Checkpoint& ch
   return layout.GetCheckpointOffset(checkpoint.checkpoint_number() % 2);
 }
 
-uint64_t GetCheckpointReadSize(const StoreLayout& layout, const Buffer& first_block) {
+uint64_t GetMessageReadSize(const Buffer& first_block, uint64_t slot_size) {
   const auto header = LoadValue<MessageHeader>(first_block.span(), 0);
   if (header.magic != kStoreMagic) return kBlockSize;
-  return std::min(AlignUp(sizeof(header) + header.message_size, kBlockSize), layout.GetCheckpointSlotSize());
+  return std::min(AlignUp(sizeof(header) + header.message_size, kBlockSize), slot_size);
 }
 
 std::optional<pb::Checkpoint> DecodeCheckpoint(const Superblock& superblock, uint64_t slot,

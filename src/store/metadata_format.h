@@ -50,7 +50,10 @@ WriteMark DecodeMount(const pb::Checkpoint::Mount& mount);
 Buffer EncodeCheckpoint(const Superblock& superblock, const pb::Checkpoint& checkpoint);
 uint64_t GetCheckpointOffset(const StoreLayout& layout, const pb::Checkpoint& checkpoint);
 // How much of a slot to read, given its first block.
-uint64_t GetCheckpointReadSize(const StoreLayout& layout, const Buffer& first_block);
+uint64_t GetMessageReadSize(const Buffer& first_block, uint64_t slot_size);
+inline uint64_t GetCheckpointReadSize(const StoreLayout& layout, const Buffer& first_block) {
+  return GetMessageReadSize(first_block, layout.GetCheckpointSlotSize());
+}
 // Returns nothing for a torn or unused slot.
 std::optional<pb::Checkpoint> DecodeCheckpoint(const Superblock& superblock, uint64_t slot,
                                                const Buffer& bytes);

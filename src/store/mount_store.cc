@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kBlockReadConcurrency = 64;
 constexpr size_t kReadConcurrency = 8;
 constexpr size_t kWriteBackConcurrency = 128;
+constexpr uint64_t kUnknownEpoch = UINT64_MAX;
 
 absl::Status ValidateReplicas(const StoreState& state) {
   absl::btree_set<ReplicaId> replica_ids;
@@ -47,6 +48,14 @@ bool IsDirectWriteIntact(const JournalEntry& entry, const Buffer& data, StoreSta
   return true;
 }
 
+// Returns 0 if `segment` has no batch.
+uint64_t FindLatestEpoch(const Buffer& segment, uint64_t seed) {
+  uint64_t epoch = 0;
+  for (uint64_t offset = 0; offset < segment.size(); offset += kBlockSize)
+    epoch = std::max(epoch, DecodeBatchEpoch(segment.Slice(offset, kBlockSize), seed + offset).value_or(0));
+  return epoch;
+}
+
 // One mount of a disk with a valid superblock. The methods are its steps, in order. It writes nothing until
 // it has read and checked everything, and lives for as long as it has a disk operation in flight.
 class Mount {
@@ -59,13 +68,11 @@ class Mount {
         accepts_unreadable_journal_(options.accepts_unreadable_journal),
         is_read_only_(options.is_read_only),
         min_mount_count_(options.min_mount_count),
-        has_unreadable_remap_table_(
-            Poison(/*checksum_seed=*/0)
-                .HasUnreadableSector(header_area.span().subspan(kRemapTableOffset, 2 * kRemapSlotSize))),
         callback_(std::move(callback)) {
     state_->read_only_error = options.space_error;
     state_->decode_replica_size = options.decode_replica_size;
     state_->device.remap_table().LoadTable(header_area);
+    has_unreadable_evidence_ = state_->device.remap_table().HasUnreadableSlot();
   }
 
   // A killed process may have left writes in the disk's cache. What the mount reads must not change later.
@@ -79,6 +86,7 @@ class Mount {
   // Its block may have been remapped.
   void ReadStoredMark() {
     state_->disk.Read({kStoredMarkOffset, kBlockSize}, [this](const Buffer& block) {
+      RecordReadErrors(block);
       stored_mark_ = DecodeStoredMark(block, state_->superblock.checksum_seed);
       ReadCheckpoints();
     });
@@ -89,6 +97,7 @@ class Mount {
     const uint64_t second_offset = layout_.GetCheckpointOffset(1);
     slot_ranges_ = {{first_offset, kBlockSize}, {second_offset, kBlockSize}};
     auto extend_range = [this](size_t slot, const Buffer& first_block) {
+      RecordReadErrors(first_block);
       slot_ranges_[slot].length = GetCheckpointReadSize(layout_, first_block);
       return absl::OkStatus();
     };
@@ -97,6 +106,7 @@ class Mount {
 
   void ChooseCheckpoint() {
     auto keep_latest = [this](size_t slot, const Buffer& bytes) {
+      RecordReadErrors(bytes);
       std::optional<pb::Checkpoint> checkpoint = DecodeCheckpoint(state_->superblock, slot, bytes);
       if (checkpoint && checkpoint->checkpoint_number() > checkpoint_.checkpoint_number()) {
         checkpoint_ = *std::move(checkpoint);
@@ -130,6 +140,7 @@ class Mount {
     ExtentMap& extents = state_->extents;
     SW_RETURN_IF_ERROR(extents.table().FinishLoading(state_->area.IsAllocated() ? 2 : 1,
                                                      DecodeTableVersionSums(checkpoint_)));
+    RequireCheckpoint(extents.table().GetHighestVersion());
     SW_RETURN_IF_ERROR(extents.IndexTable(ListExtentOwners(*state_)));
     for (const ExtentIndex extent : state_->area.extents()) {
       if (!extents.allocator().IsClaimable(extent))
@@ -150,7 +161,7 @@ class Mount {
   }
 
   void ReadChecksumLog() {
-    if (state_->mounts.empty()) return UpgradeSuperblock();  // A new store has neither log nor journal.
+    if (state_->mounts.empty()) return FinishReading();  // A new store has neither log nor journal.
     state_->checksums.LoadLog(DecodeLogPosition(*state_), [this](bool is_complete) {
       has_lost_writes_ |= !is_complete;
       LoadPartlyWrittenBlocks(*state_);
@@ -165,7 +176,8 @@ class Mount {
     });
   }
 
-  // A segment's first batch stands in for a damaged marker.
+  // A segment's first batch stands in for a damaged marker. It may be unwritten while later batches are
+  // acknowledged, so the segment of an unreadable marker is scanned whatever its first block holds.
   void ReadMarkers() {
     std::vector<uint64_t> offsets(2 * layout_.segment_count);
     for (uint32_t segment = 0; segment < layout_.segment_count; ++segment) {
@@ -177,6 +189,8 @@ class Mount {
       const auto decode_epoch = index < layout_.segment_count ? DecodeMarker : DecodeBatchEpoch;
       std::optional<uint64_t>& epoch = segment_epochs_[index % layout_.segment_count];
       epoch = std::max(epoch, decode_epoch(block, state_->journal_seed + offsets[index]));
+      if (index < layout_.segment_count && state_->device.poison().HasUnreadableSector(block.span()))
+        epoch = kUnknownEpoch;
     };
     ReadBlocks(state_->disk, offsets, kBlockReadConcurrency, keep_latest_epoch, [this] { ReadSegments(); });
   }
@@ -191,8 +205,6 @@ class Mount {
     std::vector<uint64_t> epochs;
     for (const uint32_t segment : segments) {
       const std::optional<uint64_t> epoch = segment_epochs_[segment];
-      contents_.may_lack_batch |= state_->device.IsUnreadable(layout_.GetMarkerOffset(segment)) &&
-                                  state_->device.IsUnreadable(layout_.GetSegmentOffset(segment));
       if (!epoch || *epoch < checkpoint_.journal_epoch()) continue;
       ranges.push_back({layout_.GetSegmentOffset(segment), layout_.segment_size});
       epochs.push_back(*epoch);
@@ -200,6 +212,8 @@ class Mount {
     auto decode_segment = [this, ranges, epochs, payloads = ReplayPayloads(layout_)](
                               size_t index, const Buffer& bytes) mutable {
       SegmentImage segment{bytes, epochs[index], state_->journal_seed + ranges[index].offset};
+      if (segment.epoch == kUnknownEpoch)
+        segment.epoch = std::max(checkpoint_.journal_epoch(), FindLatestEpoch(bytes, segment.seed));
       for (uint64_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
         if (state_->device.IsUnreadable(ranges[index].offset + offset))
           segment.unreadable_ranges.Add({offset, kBlockSize});
@@ -222,9 +236,10 @@ class Mount {
     }
     auto keep_payload = [this, writes](size_t index, const Buffer& data) {
       writes[index]->payload = data;
-      has_unreadable_payload_ |= state_->device.poison().HasUnreadableSector(data.span());
+      RecordReadErrors(data);
       ForEachMismatchedSector(data.span(), writes[index]->checksums, [&](std::span<uint8_t> sector) {
         state_->device.poison().FillSectors(sector);
+        writes[index]->has_poisoned_payload = true;
       });
       return absl::OkStatus();
     };
@@ -232,17 +247,22 @@ class Mount {
   }
 
   void VerifyDirectWrites() {
-    if (stored_mark_.mark.mount_id == state_->mounts.back().mount_id)
+    if (stored_mark_.mark.mount_id == state_->mounts.back().mount_id) {
       contents_.durable_sequence = std::max(contents_.durable_sequence, stored_mark_.durable_sequence);
+      has_lost_writes_ |= state_->device.remap_table().GetRemappedCount() < stored_mark_.remapped_block_count;
+    }
     may_lack_batch_ = contents_.may_lack_batch;
-    has_unreadable_payload_ |=
-        std::ranges::count(contents_.entries, PayloadDamage::kUnreadable, &JournalEntry::damage) > 0;
+    has_unreadable_evidence_ |= may_lack_batch_;
+    for (const JournalEntry& entry : contents_.entries) {
+      has_unreadable_evidence_ |= entry.damage == PayloadDamage::kUnreadable;
+      if (entry.record.type == RecordType::kRemoveLayer) RequireCheckpoint(entry.record.operand);
+    }
     replay_.emplace(std::move(contents_), checkpoint_);
     const std::vector<JournalEntry> writes = replay_->ListUnconfirmedWrites();
     std::vector<ByteRange> ranges;
     for (const JournalEntry& write : writes) ranges.push_back(write.record.GetDirectRange(layout_));
     auto verify_data = [this, writes](size_t index, const Buffer& data) {
-      has_unreadable_payload_ |= state_->device.poison().HasUnreadableSector(data.span());
+      RecordReadErrors(data);
       if (IsDirectWriteIntact(writes[index], data, *state_)) {
         CountRareBranch("store.replay_verified_direct_write");
         replay_->ConfirmWrite(writes[index].record.sequence);
@@ -263,16 +283,27 @@ class Mount {
     // The mark of an earlier mount was checked by its successor.
     if (GetMountCount(stored_mark_.mark.mount_id) >= GetMountCount(last_mark->mount_id))
       has_lost_writes_ |= !IsMarkCovered(stored_mark_.mark, state_->mounts);
-    UpgradeSuperblock();
+    FinishReading();
+  }
+
+  // The steps after this one overwrite whatever a read error has hidden.
+  void FinishReading() {
+    if (absl::Status status = ValidateReplicas(*state_); !status.ok()) return Fail(status);
+    if (!accepts_unreadable_journal_ && (has_unreadable_evidence_ || (has_lost_writes_ && HasReadError())))
+      return callback_(absl::AbortedError("unreadable blocks may hide acknowledged writes"));
+    if (has_lost_writes_) checkpoint_.set_has_lost_writes(true);
+    is_read_only_ ? FinishReadOnly() : ReplaceRemapTable();
+  }
+
+  void ReplaceRemapTable() {
+    RemapTable& table = state_->device.remap_table();
+    if (!table.HasUnreadableSlot()) return UpgradeSuperblock();
+    state_->disk.Run([&table](Disk&, StatusCallback done) { table.ReplaceUnreadableSlots(std::move(done)); },
+                     RunOnSuccess([this] { UpgradeSuperblock(); }));
   }
 
   // From here on an older release refuses the disk. Every other structure shows its own format.
   void UpgradeSuperblock() {
-    if (absl::Status status = ValidateReplicas(*state_); !status.ok()) return Fail(status);
-    if (!accepts_unreadable_journal_ && HasReadError() &&
-        (has_lost_writes_ || may_lack_batch_ || has_unreadable_payload_))
-      return callback_(absl::AbortedError("unreadable blocks may hide acknowledged writes"));
-    if (is_read_only_) return FinishReadOnly();
     if (state_->superblock.is_current && state_->superblock.has_equal_copy) return StoreVerifiedWrites();
     const absl::StatusOr<Buffer> bytes = EncodeSuperblock(state_->superblock);
     if (!bytes.ok()) return callback_(bytes.status());
@@ -335,14 +366,28 @@ class Mount {
     FinishLayerReplay(*state_, has_lost_writes_);
     for (auto& [replica_number, replica] : state_->replicas) replica.may_lack_last_writes |= may_lack_batch_;
     if (!has_lost_writes_) return;
-    checkpoint_.set_has_lost_writes(true);
     CountRareBranch("store.lost_records");
-    spdlog::error("disk {:016x} has a damaged journal: its {} replicas may lack acknowledged writes",
-                  state_->superblock.identity.disk_id, state_->replicas.size());
+    spdlog::error(
+        "disk {:016x} has a damaged journal or checkpoint: its {} replicas may lack acknowledged writes",
+        state_->superblock.identity.disk_id, state_->replicas.size());
     for (auto& [replica_number, replica] : state_->replicas) replica.has_lost_writes = true;
   }
 
-  bool HasReadError() const { return has_unreadable_remap_table_ || state_->device.HasUnreadableBlock(); }
+  // The disk has a write that followed the checkpoint `min_number`. Replay cannot undo it, so an older
+  // checkpoint describes other data than the disk holds. Later numbers must exceed the table's versions, and
+  // the slot in use must still be written last.
+  void RequireCheckpoint(uint64_t min_number) {
+    const uint64_t number = checkpoint_.checkpoint_number();
+    if (number >= min_number) return;
+    has_lost_writes_ = true;
+    checkpoint_.set_checkpoint_number(number + AlignUp(min_number - number, 2));
+  }
+
+  void RecordReadErrors(const Buffer& evidence) {
+    has_unreadable_evidence_ |= state_->device.poison().HasUnreadableSector(evidence.span());
+  }
+
+  bool HasReadError() const { return has_unreadable_evidence_ || state_->device.HasUnreadableBlock(); }
 
   // A read error may end, so it proves no corruption.
   void Fail(const absl::Status& error) {
@@ -377,7 +422,6 @@ class Mount {
   const bool accepts_unreadable_journal_;
   const bool is_read_only_;
   const uint64_t min_mount_count_;
-  const bool has_unreadable_remap_table_;
   ResultCallback<std::unique_ptr<Store>> callback_;
 
   absl::AnyInvocable<absl::Status(size_t, const Buffer&)> consume_;
@@ -388,7 +432,9 @@ class Mount {
   StoredMark stored_mark_;
   bool has_lost_writes_ = false;
   bool may_lack_batch_ = false;
-  bool has_unreadable_payload_ = false;
+  // A read error has hidden a block that may be newer than all others. The checkpoint verifies the copies of
+  // the extent table, the log and the version table, so those count only if that fails.
+  bool has_unreadable_evidence_ = false;
   JournalContents contents_;
   std::optional<JournalReplay> replay_;
 };

@@ -37,6 +37,8 @@ struct ReplicaHandle {
 struct Mutation {
   ReplicaHandle* handle = nullptr;
   ByteRange range;  // Mutations of a replica whose ranges overlap are applied in call order.
+  uint64_t staged_size =
+      0;  // A relocation extends `range` at its start by these bytes, which it leaves unchanged.
   TrafficClass traffic_class = TrafficClass::kMetadata;
   StatusCallback callback;  // Null after a failure.
   absl::InlinedVector<JournalEntry, 1> entries;
@@ -52,6 +54,7 @@ struct Mutation {
   uint64_t failure_number = 0;  // The last failure of this mutation or of one before it, or 0.
   std::list<Mutation>::iterator position;
 
+  ByteRange GetChangedRange() const { return {range.offset + staged_size, range.length - staged_size}; }
   bool IsWrite() const { return entries.front().record.HasExtent(); }
 };
 

@@ -36,7 +36,10 @@ void PageVersionTable::LoadTable(const VersionTableSummary& summary,
                                  absl::AnyInvocable<void(bool)> callback) {
   last_version_ = version_limit_ = summary.version_limit;
   block_versions_.resize(summary.block_count);
-  versions_.resize(summary.block_count * kVersionsPerBlock);
+  const std::vector<PageVersion>& excess_versions = summary.excess_versions;
+  versions_.resize((excess_versions.empty() ? summary.block_count : area_.GetVersionBlockCount()) *
+                   kVersionsPerBlock);
+  versions_.insert(versions_.end(), excess_versions.begin(), excess_versions.end());
   std::vector<uint32_t> blocks(summary.block_count);
   std::iota(blocks.begin(), blocks.end(), 0);
   auto load_block = [this, copy_counts = std::vector<uint8_t>(blocks.size())](size_t index,
@@ -110,6 +113,11 @@ void PageVersionTable::WriteDirtyBlocks(size_t max_concurrency, Task on_written)
 PageVersion PageVersionTable::AllocateVersion() {
   if (last_version_ < version_limit_) ++last_version_;
   return last_version_;
+}
+
+std::vector<PageVersion> PageVersionTable::ListExcessVersions() const {
+  const size_t stored_count = std::min(versions_.size(), area_.GetVersionBlockCount() * kVersionsPerBlock);
+  return {versions_.begin() + stored_count, versions_.end()};
 }
 
 VersionTableSummary PageVersionTable::GetSummary() const {

@@ -14,6 +14,7 @@ struct VersionTableSummary {
   uint32_t block_count = 0;            // Later blocks are uninitialized.
   std::vector<uint64_t> version_sums;  // See ComputeVersionSums. A block's version is the sum of its entries.
   PageVersion version_limit = 0;       // No stored page has a higher version.
+  std::vector<PageVersion> excess_versions{};  // See ListExcessVersions. GetSummary omits them.
 };
 
 // A lower bound of the version of each stored page of the checksum table, which exposes a page that the disk
@@ -38,6 +39,8 @@ class PageVersionTable {
   // the last checkpoint: during a mount, which changes no data, and if checkpoints have long been stuck.
   PageVersion AllocateVersion();
   VersionTableSummary GetSummary() const;
+  // The versions that follow those for which the reserved area has room. Checkpoints store them.
+  std::vector<PageVersion> ListExcessVersions() const;
   // Requires that a durable checkpoint has this limit.
   void SetVersionLimit(PageVersion version_limit) { version_limit_ = version_limit; }
 

@@ -45,6 +45,10 @@ class Poison {
   SectorChecksum LoadLostChecksum(std::span<const uint8_t> sector) const {
     return static_cast<SectorChecksum>(LoadValue<uint64_t>(sector, kLostChecksumOffset) ^ word_);
   }
+  // True for the poison that replaces a sector that has failed its checksum.
+  bool HasLostChecksum(std::span<const uint8_t> sector) const {
+    return IsPoisoned(sector) && LoadLostChecksum(sector) != kUnknownChecksum;
+  }
 
  private:
   static constexpr size_t kLostChecksumOffset = 2 * sizeof(uint64_t);

@@ -46,6 +46,7 @@ bool RelocationPlanner::PlanWrite(JournalRecord record, const Buffer& data, bool
   // after them.
   CountRareBranch("store.relocation");
   const uint64_t first_offset = std::min(mutation.range.offset, extent_range.offset);
+  mutation.staged_size += mutation.range.offset - first_offset;
   mutation.range = {first_offset, mutation.range.end() - first_offset};
   record.type = RecordType::kRelocation;
   record.extent = relocation.replacement;

@@ -16,7 +16,14 @@ void RemapTable::LoadTable(const Buffer& header_area) {
   std::optional<uint64_t> min_count;
   for (const uint64_t offset : {GetSlotOffset(0), GetSlotOffset(1)}) {
     pb::RemapTable table;
-    if (!DecodeMessage(header_area.Slice(offset, kRemapSlotSize), checksum_seed_ + offset, table)) continue;
+    const Buffer slot = header_area.Slice(offset, kRemapSlotSize);
+    if (!DecodeMessage(slot, checksum_seed_ + offset, table)) {
+      // The header area is read before the disk's seed is known.
+      unreadable_slot_count_ +=
+          Poison(/*checksum_seed=*/0)
+              .HasUnreadableSector(slot.span().first(GetMessageReadSize(slot, slot.size())));
+      continue;
+    }
     min_count = std::min<uint64_t>(min_count.value_or(UINT64_MAX), table.block_pairs_size() / 2);
     if (table.version() > latest.version()) latest = std::move(table);
   }
@@ -65,9 +72,24 @@ void RemapTable::StoreTable(StatusCallback callback) {
   WriteNextCopy(waiters);
 }
 
-void RemapTable::WriteNextCopy(std::shared_ptr<Waiters> waiters) {
+// One unreadable slot has at most the next version. Either write supersedes that, so the other may meet a bad
+// block.
+void RemapTable::ReplaceUnreadableSlots(StatusCallback callback) {
+  WriteSlot(stored_version_ + 1, [this, callback = std::move(callback)](absl::Status first_status) mutable {
+    WriteSlot(stored_version_ + 2, [this, first_status = std::move(first_status),
+                                    callback = std::move(callback)](absl::Status status) mutable {
+      const bool is_superseded = unreadable_slot_count_ == 1 && (first_status.ok() || status.ok());
+      stored_version_ += status.ok() ? 2 : 1;
+      status.Update(first_status);
+      required_version_ = status.ok() || spare_offsets_.empty() ? stored_version_ : stored_version_ + 1;
+      callback(is_superseded ? absl::OkStatus() : status);
+    });
+  });
+}
+
+void RemapTable::WriteSlot(uint64_t version, StatusCallback callback) {
   pb::RemapTable table;
-  table.set_version(stored_version_ + 1);
+  table.set_version(version);
   table.set_used_spare_count(used_spare_count_);
   for (const auto& [offset, spare_offset] : spare_offsets_) {
     table.add_block_pairs(offset / kBlockSize);
@@ -76,14 +98,17 @@ void RemapTable::WriteNextCopy(std::shared_ptr<Waiters> waiters) {
   const uint64_t offset = GetSlotOffset(table.version());
   const Buffer bytes = EncodeMessage(table, checksum_seed_ + offset);
   SW_CHECK(bytes.size() <= kRemapSlotSize);
-  disk_.Write(offset, {bytes}, Durability::kDurable, TrafficClass::kMetadata,
-              [this, waiters = std::move(waiters)](const absl::Status& status) {
-                if (status.ok()) ++stored_version_;
-                if (status.ok() && stored_version_ < required_version_) return WriteNextCopy(waiters);
-                if (status.ok()) stored_count_ = spare_offsets_.size();
-                waiters_.reset();
-                for (StatusCallback& callback : *waiters) callback(status);
-              });
+  disk_.Write(offset, {bytes}, Durability::kDurable, TrafficClass::kMetadata, std::move(callback));
+}
+
+void RemapTable::WriteNextCopy(std::shared_ptr<Waiters> waiters) {
+  WriteSlot(stored_version_ + 1, [this, waiters = std::move(waiters)](const absl::Status& status) {
+    if (status.ok()) ++stored_version_;
+    if (status.ok() && stored_version_ < required_version_) return WriteNextCopy(waiters);
+    if (status.ok()) stored_count_ = spare_offsets_.size();
+    waiters_.reset();
+    for (StatusCallback& callback : *waiters) callback(status);
+  });
 }
 
 }  // namespace sidewinder

@@ -13,6 +13,10 @@ class RemapTable {
   RemapTable(Disk& disk, uint64_t checksum_seed) : disk_(disk), checksum_seed_(checksum_seed) {}
 
   void LoadTable(const Buffer& header_area);
+  // True if a read error hid a slot from LoadTable.
+  bool HasUnreadableSlot() const { return unreadable_slot_count_ > 0; }
+  // Writes both slots, so that no later mount loads the table that a read error hid from this one.
+  void ReplaceUnreadableSlots(StatusCallback callback);
   // Makes the spare blocks of `area` available. Requires that a durable checkpoint lists its extents.
   void AddSpareBlocks(const ReservedArea& area) { area_ = &area; }
 
@@ -35,12 +39,14 @@ class RemapTable {
  private:
   using Waiters = std::vector<StatusCallback>;
 
+  void WriteSlot(uint64_t version, StatusCallback callback);
   void WriteNextCopy(std::shared_ptr<Waiters> waiters);
 
   Disk& disk_;
   const uint64_t checksum_seed_;
   const ReservedArea* area_ = nullptr;
   absl::btree_map<uint64_t, uint64_t> spare_offsets_;  // By the offset of the bad block.
+  int unreadable_slot_count_ = 0;
   uint64_t used_spare_count_ = 0;
   uint64_t stored_version_ = 0;
   uint64_t stored_count_ = 0;

@@ -36,8 +36,9 @@ void RetryingDisk::Read(ByteRange range, absl::AnyInvocable<void(Buffer)> on_suc
 
 void RetryingDisk::Flush(FlushCallback callback) {
   Run([](Disk& disk, StatusCallback done) { disk.Flush(std::move(done)); },
-      [result = FlushResult::kDurable, callback = std::move(callback)](const absl::Status& status) mutable {
-        if (status.ok()) return callback(result);
+      [this, result = FlushResult::kDurable,
+       callback = std::move(callback)](const absl::Status& status) mutable {
+        if (status.ok()) return callback(take_cache_loss_() ? FlushResult::kCacheLost : result);
         result = FlushResult::kCacheLost;
       });
 }

@@ -21,7 +21,7 @@ auto RunOnSuccess(Function task) {
 
 enum class FlushResult : uint8_t {
   kDurable,
-  kCacheLost,  // An attempt failed, so the disk may have dropped volatile writes.
+  kCacheLost,  // An attempt or a durable write failed, so the disk may have dropped volatile writes.
 };
 using FlushCallback = absl::AnyInvocable<void(FlushResult)>;
 
@@ -29,7 +29,10 @@ using FlushCallback = absl::AnyInvocable<void(FlushResult)>;
 // is the only way to know what the disk holds, and the store never has to roll back its state.
 class RetryingDisk {
  public:
-  RetryingDisk(EventLoop& loop, Disk& disk) : disk_(disk), retry_timer_(loop) {}
+  // For `take_cache_loss`, see CacheLossDetectingDisk::TakeCacheLoss.
+  RetryingDisk(
+      EventLoop& loop, Disk& disk, absl::AnyInvocable<bool()> take_cache_loss = [] { return false; })
+      : disk_(disk), take_cache_loss_(std::move(take_cache_loss)), retry_timer_(loop) {}
 
   // For mounting. Operations in flight keep `owner` alive. After the first error no callback runs, except
   // `on_abort` once nothing is in flight.
@@ -101,6 +104,7 @@ class RetryingDisk {
   void ScheduleRetry();
 
   Disk& disk_;
+  absl::AnyInvocable<bool()> take_cache_loss_;
   Timer retry_timer_;
   std::list<std::unique_ptr<Request>> failed_requests_;
   size_t in_flight_count_ = 0;

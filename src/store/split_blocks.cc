@@ -50,6 +50,7 @@ void SplitBlocks::WriteSectors(ByteRange range, const Buffer& blocks,
   const auto select_checksums = [&](ByteRange part) {
     return checksums.subspan((part.offset - range.offset) / kSectorSize, part.length / kSectorSize);
   };
+  poisoned_ranges_.Remove(range);
   const ByteRange whole_blocks = AlignInward(range, kBlockSize);
   uint64_t split_mask = 0;
   ForEachRemainder(range, whole_blocks, [&](ByteRange part) {
@@ -104,6 +105,7 @@ void SplitBlocks::AddChecksums(ByteRange range, std::span<const SectorChecksum> 
 void SplitBlocks::DiscardRange(ByteRange range) {
   blocks_.EraseRange(range);
   cache_.DiscardRange(range);
+  poisoned_ranges_.Remove(range);
   // A later write may split these blocks again, and inherit other data.
   for (auto position = inheriting_completions_.lower_bound(AlignDown(range.offset, kBlockGroupSize));
        position != inheriting_completions_.end() && position->first < range.end(); ++position)
@@ -331,6 +333,10 @@ bool SplitBlocks::CompleteBlock(uint64_t offset, const Buffer& stored_block, con
     if (is_split) table_.KeepBaseChecksums(offset, stored_block.span());
   }
   ResolveMarker(missing_sectors, stored_block, inherited_block, block);
+  ForEachSector(missing_sectors & block.marked_sectors, [&](size_t index) {
+    if (device_.poison().HasLostChecksum(stored_block.span().subspan(index * kSectorSize)))
+      poisoned_ranges_.Add({offset + index * kSectorSize, kSectorSize});
+  });
   ReportCompletedSectors(offset, missing_sectors & ~unverified_sectors, stored_block);
   if (is_split) *split_block = block;
   cache_.CompleteBlock(offset, stored_block, unverified_sectors);
@@ -351,7 +357,7 @@ SectorMask SplitBlocks::RejectUnreadableInheritance(SectorMask sectors, const Bu
 }
 
 SectorMask SplitBlocks::VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,
-                                      SplitBlock& block) const {
+                                      SplitBlock& block) {
   BlockChecksums checksums;
   const auto get_position = [&](std::span<uint8_t> part) -> uint64_t {
     return part.data() - stored_block.data();
@@ -371,6 +377,7 @@ SectorMask SplitBlocks::VerifySectors(uint64_t offset, SectorMask sectors, const
       return;
     }
     CountRareBranch("store.split_block_poisoned");
+    poisoned_ranges_.Add({offset + index * kSectorSize, kSectorSize});
     poison.FillSectors(sector);
     if (area_.HasPageVersion(offset)) poison.StoreLostChecksum(sector, checksum);
     checksums[index] = ComputeSectorChecksum(sector);

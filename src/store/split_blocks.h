@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/range_set.h"
 #include "store/checksum_table.h"
 #include "store/sparse_block_map.h"
 
@@ -77,6 +78,10 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   // which only its sector checksums tolerate.
   void KeepReplayedChecksums(ByteRange range, std::span<const SectorChecksum> checksums);
 
+  // The sectors in which the store has replaced damaged data with poison. A write or a discard removes them.
+  RangeSet& poisoned_ranges() { return poisoned_ranges_; }
+  const RangeSet& poisoned_ranges() const { return poisoned_ranges_; }
+
   // Returns at most `max_block_count` held blocks, and prefers those that the cache's drain waits for.
   SplitBlockList ListHeldBlocks(size_t max_block_count) const;
 
@@ -112,7 +117,7 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   // Poisons each of `sectors` that fails its checksum in `stored_block`, and adds the markers and the
   // checksums of the result to `block`. Returns the sectors whose data or checksum is unavailable.
   SectorMask VerifySectors(uint64_t offset, SectorMask sectors, const Buffer& stored_block,
-                           SplitBlock& block) const;
+                           SplitBlock& block);
   // Removes the marker from each of `sectors` whose inherited data is unreadable, and returns those.
   SectorMask RejectUnreadableInheritance(SectorMask sectors, const Buffer& inherited_block,
                                          SplitBlock& block) const;
@@ -131,6 +136,7 @@ class SplitBlocks final : private WriteBackCache::BlockCompleter {
   ParentReader* parent_reader_ = nullptr;
   std::multimap<uint64_t, Completion*> inheriting_completions_;  // Reading from a parent. By block group.
   SparseBlockMap<SplitBlock> blocks_;
+  RangeSet poisoned_ranges_;
   absl::flat_hash_map<uint64_t, std::vector<Task>> page_waiters_;  // By the index of a page being loaded.
 };
 

@@ -201,7 +201,8 @@ struct MountOptions {
   std::string server;
   // Optional. Runs before the first write, and its error ends the mount.
   DiskClusterCheck check_cluster;
-  // A mount discards the journal. Without this, it fails with Aborted if a read error may hide a part of it.
+  // A mount replaces the journal and the checkpoint. Without this, it writes nothing and fails with Aborted
+  // if a read error may hide a part of them, of the stored mark or of the remap table.
   bool accepts_unreadable_journal = true;
   // Requires a disk that fails writes. The store keeps the journal in memory, and refuses every mutation.
   bool is_read_only = false;

@@ -19,6 +19,19 @@ void PadUnitRemainders(StoreState& state, ByteRange range, ExtentIndex extent) {
   });
 }
 
+// A merge copies the damage that it finds as poison, and replay replaces a damaged payload with it. The
+// poison of Store::WriteUnreadable stands for data that the caller knows to be lost.
+void RecordPoisonedSectors(StoreState& state, const JournalEntry& entry) {
+  const Poison& poison = state.device.poison();
+  const std::span<const uint8_t> sectors = entry.GetSectors();
+  const uint64_t offset = state.layout.GetDiskOffset(entry.record.extent, entry.GetPayloadRange().offset);
+  for (uint64_t position = 0; position < sectors.size(); position += kSectorSize) {
+    const std::span<const uint8_t> sector = sectors.subspan(position, kSectorSize);
+    if (entry.has_poisoned_payload ? poison.IsPoisoned(sector) : poison.HasLostChecksum(sector))
+      state.split_blocks.poisoned_ranges().Add({offset + position, kSectorSize});
+  }
+}
+
 void ApplyWrite(StoreState& state, const JournalEntry& entry) {
   const JournalRecord& record = entry.record;
   const ByteRange disk_range = record.GetDiskRange(state.layout);
@@ -34,6 +47,7 @@ void ApplyWrite(StoreState& state, const JournalEntry& entry) {
     state.split_blocks.WriteSectors(disk_range, entry.payload, entry.checksums);
   }
   state.extents.AddValidUnits(record.extent, GetRangeMask(record.range, state.layout.GetUnitSize()));
+  if (record.replica_number == 0 || entry.has_poisoned_payload) RecordPoisonedSectors(state, entry);
 }
 
 // Whole units become invalid. The rest of `range` is zeroed where it is valid.
@@ -102,8 +116,9 @@ bool WouldAreaOvercommitDisk(const StoreState& state) {
 
 StoreState::StoreState(EventLoop& loop, Disk& raw_disk, Superblock decoded_superblock)
     : superblock(std::move(decoded_superblock)),
-      device(raw_disk, superblock.checksum_seed),
-      disk(loop, device),
+      raw_device(raw_disk),
+      device(raw_device, superblock.checksum_seed),
+      disk(loop, device, [this] { return raw_device.TakeCacheLoss(); }),
       cache(disk, std::min(kMaxCacheSize, layout.GetJournalSize() / 2), layout.GetMaxRetainedBlockCount()),
       area(layout),
       extents(layout, area, superblock.checksum_seed),
@@ -128,6 +143,12 @@ std::vector<ByteRange> ListSuspectRanges(const StoreState& state) {
   std::vector<ByteRange> ranges = state.checksums.ListSuspectRanges();
   std::ranges::copy(state.cache.ListUnreadableBlocks(), std::back_inserter(ranges));
   for (const uint64_t offset : state.device.incomplete_offsets()) ranges.push_back({offset, kBlockSize});
+  for (const ByteRange range : state.split_blocks.poisoned_ranges().GetRuns()) {
+    if (range.offset < state.layout.GetExtentOffset(0)) continue;
+    ForEachPart(range, state.layout.GetUnitSize(), [&](ByteRange part) {
+      if (state.extents.FindOwner(part.offset) != 0) ranges.push_back(part);
+    });
+  }
   return ranges;
 }
 

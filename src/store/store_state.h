@@ -4,6 +4,7 @@
 #include <string>
 
 #include "store/bad_block_disk.h"
+#include "store/cache_loss_detecting_disk.h"
 #include "store/checksum_table.h"
 #include "store/extent_map.h"
 #include "store/inherited_block_cache.h"
@@ -34,8 +35,9 @@ struct StoreState {
 
   Superblock superblock;  // Only its `cluster_id` changes.
   const StoreLayout& layout = superblock.layout;
-  BadBlockDisk device;
-  RetryingDisk disk;  // On top of `device`.
+  CacheLossDetectingDisk raw_device;
+  BadBlockDisk device;  // On top of `raw_device`.
+  RetryingDisk disk;    // On top of `device`.
   WriteBackCache cache;
   ReservedArea area;
   ExtentMap extents;
@@ -48,7 +50,8 @@ struct StoreState {
   std::vector<LayerNumber> removed_owners;  // They may still have extents. A mount releases those too.
 
   pb::Checkpoint last_checkpoint;
-  bool has_retained_sectors = false;  // In `last_checkpoint`, or in the one being written.
+  uint64_t committed_checkpoint_number = 0;  // Both slots durably have at least this number.
+  bool has_retained_sectors = false;         // In `last_checkpoint`, or in the one being written.
   uint64_t journal_seed = 0;
   absl::Status read_only_error;  // Not OK if the mount is read-only.
   ReplicaSizeDecoder decode_replica_size;
@@ -59,7 +62,8 @@ struct StoreState {
 // checkpoint. Requires that no checkpoint is being written.
 bool AllocateReservedArea(StoreState& state);
 
-// The disk ranges in which write-back has found data or checksums to be unreadable, or a write to be lost.
+// The disk ranges in which write-back has found data or checksums to be unreadable, or a write to be lost,
+// and those that the store has poisoned.
 std::vector<ByteRange> ListSuspectRanges(const StoreState& state);
 
 // Stores the checksums of `data`, the present contents of `range`, in the unprotected extents of `range`.

@@ -14,7 +14,7 @@ constexpr Duration kMaxDelay = 500ms;
 StoredMark DecodeStoredMark(const Buffer& block, uint64_t checksum_seed) {
   pb::StoredMark message;
   if (!DecodeMessage(block, checksum_seed + kStoredMarkOffset, message)) return {};
-  return {DecodeMount(message.mount()), message.durable_sequence()};
+  return {DecodeMount(message.mount()), message.durable_sequence(), message.remapped_block_count()};
 }
 
 void MarkWriter::ScheduleWrite() {
@@ -33,6 +33,7 @@ void MarkWriter::WriteCurrentMark() {
   pb::StoredMark message;
   *message.mutable_mount() = EncodeMount(stored_mark.mark);
   message.set_durable_sequence(stored_mark.durable_sequence);
+  message.set_remapped_block_count(stored_mark.remapped_block_count);
   disk_.Write(kStoredMarkOffset, {EncodeMessage(message, checksum_seed_ + kStoredMarkOffset)},
               Durability::kDurable, TrafficClass::kMetadata, [this, stored_mark](const absl::Status& status) {
                 status.ok() ? VerifyMark(stored_mark) : ScheduleRetry();

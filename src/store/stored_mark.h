@@ -10,7 +10,8 @@ namespace sidewinder {
 // the newest batches for writes that a crash has torn.
 struct StoredMark {
   WriteMark mark;
-  uint64_t durable_sequence = 0;  // As in BatchHeader.
+  uint64_t durable_sequence = 0;      // As in BatchHeader.
+  uint64_t remapped_block_count = 0;  // See RemapTable::GetStoredCount.
 
   bool operator==(const StoredMark&) const = default;
 };

@@ -102,6 +102,35 @@ TEST_P(StoreFixtureTest, HoldsBothVolumes) {
   CheckDegradedVolume();
 }
 
+TEST_F(StoreImageTest, CheckpointRetainsAPartialWriteToAnUnreadableBlockOfFormat1) {
+  constexpr ByteRange kSector{499 * kGiB, kSectorSize};
+  const auto fail_reads_of_old_data = [this] {
+    disk->options().should_fail = [this](const SimulatedDiskOperation& operation) {
+      return operation.kind == SimulatedDiskOperation::Kind::kRead &&
+             std::ranges::count(medium.ReadBytes({operation.range.offset, kBlockSize}).span(), 0x12) ==
+                 kBlockSize;
+    };
+  };
+  for (const bool is_checkpoint_of_mount : {false, true}) {
+    RestoreSnapshot({});
+    LoadImage("v1");
+    ASSERT_EQ(Mount(), absl::OkStatus());
+    ASSERT_TRUE(Write(kHealthyReplica, kSector.offset, CreateFilledBuffer(kSectorSize, 1)).ok());
+    if (is_checkpoint_of_mount) Crash(/*loses_power=*/true);
+    fail_reads_of_old_data();
+    if (is_checkpoint_of_mount) {
+      ASSERT_EQ(Mount(), absl::OkStatus());
+    } else {
+      scheduler.RunFor(6s);
+    }
+    ASSERT_FALSE(store->GetSuspectRanges().empty());
+    ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+    EXPECT_TRUE(IsFilledWith(kHealthyReplica, kSector, 1))
+        << "is_checkpoint_of_mount=" << is_checkpoint_of_mount;
+    EXPECT_TRUE(IsFilledWith(kHealthyReplica, {kSector.end(), kBlockSize}, 0x12));
+  }
+}
+
 TEST_F(StoreImageTest, Format2KeepsItsChecksumsAndBadBlocks) {
   LoadImage("v2");
   ASSERT_EQ(Mount(), absl::OkStatus());

@@ -18,7 +18,8 @@ size_t CountZeroSectors(StoreHarness& harness, ReplicaId replica_id, ByteRange r
   return zero_count;
 }
 
-TEST(Format3PageTest, MisdirectedPageOfMarkersDoesNotZeroData) {
+// Each block of the misdirected page has the words of a marker in its last `marked_sector_count` sectors.
+void ExpectMisdirectedPageToZeroNothing(size_t marked_sector_count) {
   constexpr ReplicaId kFixtureReplicaId = 0xa1;
   constexpr ByteRange kWrittenRange{0, 256 * kKiB};
   StoreHarness harness({.size = kMinDiskSize});
@@ -30,13 +31,34 @@ TEST(Format3PageTest, MisdirectedPageOfMarkersDoesNotZeroData) {
   ASSERT_EQ(CountZeroSectors(harness, kFixtureReplicaId, kWrittenRange), 0);
 
   PageChecksums page;
-  for (size_t index = 0; index < page.size(); index += kSectorsPerBlock)
+  for (size_t index = 0; index < page.size(); index += kSectorsPerBlock) {
     std::ranges::copy(BlockMarkerCodec(checksum_seed).EncodeMarker(BlockMarker::kInherit), &page[index]);
+    std::fill_n(&page[index], kSectorsPerBlock - marked_sector_count, 0x1234);
+  }
   ChecksumPageCodec(checksum_seed).EncodePage({.slot = 9, .is_sector_page = true}, /*version=*/1, {}, page);
   harness.medium.WriteBytes(harness.GetReservedArea().GetSlotOffset(0),
                             {reinterpret_cast<const uint8_t*>(page.data()), sizeof(page)});
   ASSERT_EQ(harness.LosePowerAndMount(), absl::OkStatus());
   EXPECT_EQ(CountZeroSectors(harness, kFixtureReplicaId, kWrittenRange), 0);
+}
+
+TEST(Format3PageTest, MisdirectedPageOfMarkersDoesNotZeroData) {
+  ExpectMisdirectedPageToZeroNothing(kSectorsPerBlock);
+}
+
+TEST(Format3PageTest, MisdirectedPageOfPartlyMarkedBlocksDoesNotZeroData) {
+  for (const size_t marked_sector_count : {1, 7}) ExpectMisdirectedPageToZeroNothing(marked_sector_count);
+}
+
+TEST(Format3PageTest, ChecksumThatEqualsAWordOfAMarkerStillVerifiesItsBlock) {
+  const ChecksumPageCodec codec(/*checksum_seed=*/1);
+  const StoredPage stored_page{.is_sector_page = true};
+  PageChecksums page;
+  page.fill(0x1234);
+  page[3] = codec.marker_codec().EncodeMarker(BlockMarker::kZero)[3];
+  const BlockEntry expected_entry = CombineChecksums(std::span(page).first(kSectorsPerBlock));
+  EXPECT_FALSE(codec.DecodePage(stored_page, /*min_version=*/0, page).is_outdated);
+  EXPECT_EQ(codec.LoadEntry(stored_page, page, /*block=*/0), expected_entry);
 }
 
 // The reserved area of a disk of this size has no room for the version table.
@@ -78,6 +100,17 @@ TEST_F(UnversionedPageTest, RevertedPageDoesNotZeroAFirstWrite) {
   RunPass();  // While the block is split.
   RevertPageAfter([this] { FillRange(kFirstSector, 2); });
   EXPECT_EQ(FindDamage(kReplicaId, kFirstSector), std::vector{kFirstSector});
+}
+
+TEST_F(UnversionedPageTest, BlockAndPageThatRevertTogetherAreDamageAfterAMount) {
+  FillRange({0, kBlockSize}, 1);
+  RunPass();
+  RevertPageAfter([this] { FillRange({0, kBlockSize}, 2); });
+  medium.WriteBytes(data_offset_, CreateFilledBuffer(kBlockSize, 1).span());
+  for (int mount_count = 0; mount_count < 2; ++mount_count) {
+    EXPECT_EQ(FindDamage(kReplicaId, kFirstSector), std::vector{kFirstSector});
+    ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+  }
 }
 
 // A resync would keep the sector of a stale replica that matches that checksum.
