@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "store/ranges.h"
 #include "tests/unit/store/layer_harness.h"
 
 namespace sidewinder {
@@ -38,10 +39,8 @@ TEST_F(MountEvidenceTest, OutdatedCheckpointIsFlaggedOnceAndAlsoIfItsMountCrashe
   FillRange({0, kBlockSize}, 1);
   ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
   LoseCheckpoints([this] {
-    for (const uint64_t unit : {1, 2}) {
-      FillRange({unit * layout.GetUnitSize(), kBlockSize}, 2);
-      scheduler.RunFor(6s);
-    }
+    FillRange({layout.GetUnitSize(), kBlockSize}, 2);
+    scheduler.RunFor(6s);
   });
   ASSERT_TRUE(AwaitResult([this](auto done) { disk->Flush(done); }).ok());
   const SparseImage image = medium.TakeSnapshot();
@@ -66,23 +65,29 @@ TEST_F(MountEvidenceTest, LostCheckpointOfAMergeIsFlagged) {
   const ByteRange unit{0, layout.GetUnitSize()};
   FillRange(unit, 1);
   ASSERT_TRUE(CreateSnapshot(kSnapshot).ok());
-  FillRange({kBlockSize, unit.length - kBlockSize}, 1);
+  FillRange({kBlockSize, 512 * kKiB}, 1);
   ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
   ASSERT_TRUE(DeleteSnapshot(kSnapshot).ok());
-  bool is_merge_reading = false;
-  disk->options().observe_operation = [&](const SimulatedDiskOperation& operation) {
-    is_merge_reading |= operation.traffic_class == TrafficClass::kBackground;
+  int slot_write_count = 0;
+  disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
+    const bool is_slot =
+        operation.range.Overlaps({layout.GetCheckpointOffset(0), 2 * layout.GetCheckpointSlotSize()});
+    slot_write_count += is_slot;
+    return is_slot ? 100ms : 0ms;
   };
-  disk->options().get_extra_latency = [](const SimulatedDiskOperation& operation) {
-    return operation.traffic_class == TrafficClass::kBackground && operation.kind == Kind::kRead ? 1s : 0s;
-  };
-  ASSERT_TRUE(scheduler.RunUntil([&] { return is_merge_reading; }));
-  LoseCheckpoints([this] {
-    FillRange({0, kSectorSize}, 1);
+  ASSERT_TRUE(scheduler.RunUntil([&] { return slot_write_count == 1; }));
+  FillRange({0, kSectorSize}, 1);
+  // Write-back completes that block from the parent, so the merge skips it.
+  ForEachPart({kBlockSize, 256 * kKiB}, kBlockSize, [this](ByteRange block) { FillRange(block, 1); });
+  ASSERT_TRUE(scheduler.RunUntil([&] { return slot_write_count == 2; }));
+  scheduler.RunFor(150ms);
+  LoseCheckpoints([&] {
+    ASSERT_TRUE(scheduler.RunUntil([&] { return slot_write_count == 3; }));
+    FillRange({kBlockSize, kBlockSize}, 1);  // Opens the segment that the removal will use.
     ASSERT_TRUE(WaitForMerges());
   });
   ASSERT_EQ(Mount(), absl::OkStatus());
-  EXPECT_TRUE(store->HasLostWrites(kReplicaId));
+  EXPECT_TRUE(store->HasLostWrites(kReplicaId)) << "is_intact=" << IsFilledWith(kReplicaId, unit, 1);
 }
 
 TEST_F(MountEvidenceTest, SegmentWithAnUnreadableMarkerAndAnUnwrittenFirstBatchIsReplayed) {
