@@ -26,7 +26,7 @@ version gets zeroes instead of markers, and reports no lost checksums.
 | Distrust single marker values in a sector without a stamp | One in 2^30 old checksums equals one, so an upgrade would damage about 8 sectors of a full 4.6 TB disk. |
 
 **What remains.** A page from format 2 or 3 still reports its checksums. They mislead only a replica that has been stale since before the upgrade, and only after a fault in that page.
-A misdirected page sector whose only marker values are in partly written blocks is accepted; those blocks need an unreadable page beyond the retention limit.
+A misdirected page sector whose only marker values are in partly written blocks was [fixed later](misdirected-partly-marked-page.md).
 
 **Two histories.** A page from format 2 or 3 has no stamp, and sector S holds X with X's checksum.
 
