@@ -588,7 +588,8 @@ TEST(MembershipModelTest, MoveOfAThirdReplicaIsSafe) {
 }
 
 TEST(MembershipModelTest, DISABLED_LargerBoundsAreSafeWithThreeReplicas) {
-  for (Bounds bounds : {Bounds{1, 0, 3}, Bounds{1, 1, 1}, Bounds{1, 0, 2, true}, Bounds{1, 1, 1, true}}) {
+  for (Bounds bounds : {Bounds{2, 0, 2}, Bounds{1, 1, 2}, Bounds{2, 0, 1, true}, Bounds{1, 0, 3},
+                        Bounds{1, 0, 2, true}, Bounds{1, 1, 1, true}}) {
     bounds.replica_count = 3;
     EXPECT_EQ(Search(PlantedBug::kNone, bounds).FindViolation(), "");
   }
