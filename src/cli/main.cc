@@ -7,6 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/completion.h"
 #include "controller/run_controller.h"
+#include "frontend/kernel_nbd/device_users.h"
 #include "frontend/kernel_nbd/resize_process.h"
 #include "frontend/vhost_user/proxy_process.h"
 #include "host/run_host.h"
@@ -80,6 +81,8 @@ int main(int argc, char** argv) {
   }
   if (argc == 4 && std::string_view(argv[0]) == sidewinder::kernel_nbd::kResizeProgramName)
     std::_Exit(sidewinder::kernel_nbd::RunResizeProcess(argv[1], argv[2], argv[3]));
+  if (argc == 3 && std::string_view(argv[0]) == sidewinder::kernel_nbd::kProbeProgramName)
+    std::_Exit(sidewinder::kernel_nbd::RunProbeProcess(argv[1], argv[2]));
   // gRPC then calls getaddrinfo, as the data path does. Its own resolver doubles the wait for each lost
   // query.
   setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);

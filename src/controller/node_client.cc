@@ -92,6 +92,15 @@ absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatusWithDevices(const std::s
   return CallNode<pb::HostStatus>({host, Role::kHost}, NodeMethod::kGetHostStatus, request, kCommandTimeout);
 }
 
+absl::StatusOr<pb::HostStatus> NodeClient::PrepareDetach(const std::string& host, VolumeId volume_id,
+                                                         bool maps_device) {
+  pb::GetHostStatusRequest request;
+  request.add_volume_ids(volume_id);
+  request.set_prepares_detach(true);
+  request.set_checks_devices(maps_device);  // Only a host of release 3.0.0 reads it.
+  return CallNode<pb::HostStatus>({host, Role::kHost}, NodeMethod::kGetHostStatus, request, kCommandTimeout);
+}
+
 absl::StatusOr<pb::HostStatus> NodeClient::GetHostStatusWithGrants(const std::string& host) {
   pb::GetHostStatusRequest request;
   request.set_includes_grants(true);

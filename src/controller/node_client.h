@@ -34,6 +34,8 @@ class NodeClient {
   absl::StatusOr<pb::HostStatus> GetHostStatusWithGrants(const std::string& host);
   // See GetHostStatusRequest.checks_devices.
   absl::StatusOr<pb::HostStatus> GetHostStatusWithDevices(const std::string& host, VolumeId volume_id);
+  // See GetHostStatusRequest.prepares_detach.
+  absl::StatusOr<pb::HostStatus> PrepareDetach(const std::string& host, VolumeId volume_id, bool maps_device);
   // Fills `peer_address`. See ApplyAssignmentRequest for `wait_time`.
   absl::StatusOr<pb::AttachmentStatus> ApplyAssignment(const std::string& host, pb::Assignment assignment,
                                                        Duration wait_time);

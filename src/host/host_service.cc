@@ -5,6 +5,7 @@
 #include <future>
 
 #include "attachment/removal_call.h"
+#include "frontend/kernel_nbd/device_users.h"
 #include "protocol/messages.h"
 #include "service/cluster_binding.h"
 #include "service/rpc.h"
@@ -51,12 +52,15 @@ absl::StatusOr<Result> RunOperation(
   }
 }
 
-void CheckDevices(pb::HostStatus& status) {
-  status.set_device_error(std::string(kernel_nbd::CheckSupport().message()));
-  for (pb::AttachmentStatus& attachment : *status.mutable_attachments()) {
-    if (!attachment.device_node().empty())
-      attachment.set_is_device_mounted(kernel_nbd::IsDeviceMounted(attachment.device_node()));
-  }
+void AddDeviceUsers(pb::AttachmentStatus& attachment) {
+  if (attachment.device_node().empty()) return;
+  // A standby's write would take the volume from the other host.
+  const absl::StatusOr<bool> is_mounted = kernel_nbd::ProbeExclusiveUse(
+      attachment.device_node(),
+      /*should_sync=*/attachment.assignment().mode() != pb::ATTACHMENT_MODE_STANDBY);
+  attachment.set_is_device_mounted(is_mounted.value_or(false));
+  attachment.set_device_check_error(std::string(is_mounted.status().message()));
+  attachment.set_device_writer_process_id(kernel_nbd::FindWritingProcess(attachment.device_node()));
 }
 
 grpc::Status RequireController(const grpc::ServerContext& context) {
@@ -120,7 +124,11 @@ grpc::Status HostService::GetHostStatus(grpc::ServerContext* context, const pb::
                                         pb::HostStatus* reply) {
   if (grpc::Status status = RequireController(*context); !status.ok()) return status;
   *reply = registry_.GetStatus({request->volume_ids().begin(), request->volume_ids().end()});
-  if (request->checks_devices()) CheckDevices(*reply);
+  if (request->prepares_detach()) {
+    std::ranges::for_each(*reply->mutable_attachments(), AddDeviceUsers);
+  } else if (request->checks_devices()) {
+    reply->set_device_error(std::string(kernel_nbd::CheckSupport().message()));
+  }
   if (!request->includes_grants()) return grpc::Status::OK;
   for (const auto& removal : removals_.ListEntries())
     (*reply->mutable_removal_sequences())[removal[0]] = removal[1];

@@ -21,13 +21,48 @@ namespace {
 
 namespace admin = pb::admin;
 
+absl::Status RefuseIfUnanswered(const absl::Status& status, const char* advice) {
+  if (!IsOutcomeUnknown(status)) return status;
+  return absl::FailedPreconditionError(fmt::format("{}; {}", std::string(status.message()), advice));
+}
+
 // Runs before the transaction, so that a request for a host that is down changes nothing.
 absl::Status RequireHostAnswers(const ControllerContext& context, const std::string& host,
                                 const char* advice) {
   SW_RETURN_IF_ERROR(ValidateName("host", host));
-  const absl::Status status = context.nodes.GetHostStatus(host, {}).status();
-  if (!IsOutcomeUnknown(status)) return status;
-  return absl::FailedPreconditionError(fmt::format("{}; {}", std::string(status.message()), advice));
+  return RefuseIfUnanswered(context.nodes.GetHostStatus(host, {}).status(), advice);
+}
+
+bool HasConfirmedClient(const ControllerContext& context, const std::string& host, VolumeId volume_id) {
+  const absl::StatusOr<pb::HostStatus> status = context.nodes.GetHostStatus(host, {volume_id});
+  return status.ok() &&
+         std::ranges::any_of(status->attachments(), [](const pb::AttachmentStatus& attachment) {
+           return attachment.has_client() || attachment.has_lost_client();
+         });
+}
+
+// For a detach without force. An empty `detached_host` means both hosts.
+absl::Status CheckDetachedHosts(const ControllerContext& context, const pb::VolumeRecord& volume,
+                                const std::string& detached_host) {
+  const VolumeId volume_id = volume.layout().volume_id();
+  const std::string owner = GetGuestHost(volume);
+  const std::string& standby = volume.standby_host();
+  const bool is_migration_end = !detached_host.empty() && !standby.empty();
+  for (const std::string& host : {owner, standby}) {
+    if (host.empty() || (!detached_host.empty() && host != detached_host)) continue;
+    const absl::StatusOr<pb::HostStatus> status =
+        context.nodes.PrepareDetach(host, volume_id, MapsDevice(volume, host));
+    // A migration may end without its standby if the guest is on the owner.
+    if (IsOutcomeUnknown(status.status()) && host == standby && is_migration_end &&
+        !MapsDevice(volume, host) && HasConfirmedClient(context, owner, volume_id))
+      continue;
+    SW_RETURN_IF_ERROR(RefuseIfUnanswered(
+        status.status(), host == standby ? "it may have a client, so use --force to detach without it"
+                                         : "use --force to detach without it"));
+    SW_RETURN_IF_ERROR(CheckDeviceUnused(*status, host, is_migration_end));
+  }
+  if (!is_migration_end || detached_host != owner) return absl::OkStatus();
+  return RequireHostAnswers(context, standby, "it would become the owner, so start it, or use --force");
 }
 
 absl::Status CheckHostRelease(const ControllerContext& context, const std::string& host,
@@ -186,17 +221,8 @@ absl::StatusOr<admin::Volume> DetachVolume(const ControllerContext& context,
   };
   if (!request.host().empty() && !context.cache.ReadIndex(is_host_known))
     return MakeNotFoundError("host", request.host());
-  const std::string owner = GetGuestHost(original);
-  if (!owner.empty() && !request.force() && !WasRequestApplied(original, request.request_id()) &&
-      (request.host().empty() || request.host() == owner)) {
-    SW_RETURN_IF_ERROR(RequireHostAnswers(context, owner, "use --force to detach without it"));
-    if (request.host() == owner && !original.standby_host().empty()) {
-      SW_RETURN_IF_ERROR(RequireHostAnswers(context, original.standby_host(),
-                                            "it would become the owner, so detach it first, or use --force"));
-    }
-  }
   if (!request.force() && !WasRequestApplied(original, request.request_id()))
-    SW_RETURN_IF_ERROR(CheckDevicesUnmounted(context, original, request.host()));
+    SW_RETURN_IF_ERROR(CheckDetachedHosts(context, original, request.host()));
   std::string removed_standby;  // A handover can change the standby until the transaction.
   SW_ASSIGN_OR_RETURN(
       pb::VolumeRecord volume,

@@ -28,19 +28,22 @@ absl::Status CheckHostCanMapDevice(const ControllerContext& context, const std::
   return absl::OkStatus();
 }
 
-absl::Status CheckDevicesUnmounted(const ControllerContext& context, const pb::VolumeRecord& volume,
-                                   const std::string& detached_host) {
-  for (const std::string& host : {volume.owner_host(), volume.standby_host()}) {
-    if (!MapsDevice(volume, host) || (!detached_host.empty() && host != detached_host)) continue;
-    const pb::HostStatus status =
-        context.nodes.GetHostStatusWithDevices(host, volume.layout().volume_id()).value_or(pb::HostStatus());
-    for (const pb::AttachmentStatus& attachment : status.attachments()) {
-      if (!attachment.is_device_mounted()) continue;
-      return absl::FailedPreconditionError(
-          fmt::format("{} of volume {} is mounted or held by another device on {}; release it, or use "
-                      "--force, which discards its unwritten data",
-                      attachment.device_node(), volume.layout().name(), host));
+absl::Status CheckDeviceUnused(const pb::HostStatus& status, const std::string& host, bool is_migration_end) {
+  for (const pb::AttachmentStatus& attachment : status.attachments()) {
+    std::string problem;
+    if (attachment.is_device_mounted()) {
+      problem = fmt::format("is mounted or held by another device on {}; release it", host);
+    } else if (attachment.device_writer_process_id() != 0 && !is_migration_end) {
+      problem = fmt::format("is open for writing in pid={} on {}; stop that process",
+                            attachment.device_writer_process_id(), host);
+    } else if (!attachment.device_check_error().empty()) {
+      problem = fmt::format("may be in use on {}: {}; try again", host, attachment.device_check_error());
+    } else {
+      continue;
     }
+    return absl::FailedPreconditionError(
+        fmt::format("{} of volume {} {}, or use --force, which discards its unwritten data",
+                    attachment.device_node(), attachment.assignment().layout().name(), problem));
   }
   return absl::OkStatus();
 }

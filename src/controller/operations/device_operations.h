@@ -9,9 +9,9 @@ namespace sidewinder {
 absl::Status CheckHostCanMapDevice(const ControllerContext& context, const std::string& host,
                                    const std::string& volume_name);
 
-// An empty `detached_host` means both hosts. Skips a host that does not answer.
-absl::Status CheckDevicesUnmounted(const ControllerContext& context, const pb::VolumeRecord& volume,
-                                   const std::string& detached_host);
+// `status` is the answer of `host` to NodeClient::PrepareDetach. `is_migration_end` is true if the volume
+// stays on another host, where a QEMU that still has this device open continues.
+absl::Status CheckDeviceUnused(const pb::HostStatus& status, const std::string& host, bool is_migration_end);
 
 // Returns once the device's path exists on `host`, or with the reason why it does not.
 absl::Status WaitForDevice(const ControllerContext& context, const std::string& host, VolumeId volume_id);

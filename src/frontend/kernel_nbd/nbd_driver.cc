@@ -13,9 +13,7 @@
 #include <memory>
 
 #include "absl/functional/function_ref.h"
-#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
-#include "absl/strings/str_replace.h"
 #include "absl/strings/strip.h"
 #include "base/status_macros.h"
 #include "base/types.h"
@@ -256,25 +254,6 @@ std::map<std::string, uint32_t> ListIndexesByIdentifier() {
       indexes[std::string(absl::StripSuffix(*text, "\n"))] = index;
   }
   return indexes;
-}
-
-bool IsDeviceMounted(const std::string& node_path) {
-  const std::string mounts = ReadFile("/proc/self/mountinfo").value_or("");
-  const std::string name = std::filesystem::path(node_path).filename();
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/sys/class/block", error), end; entry != end;
-       entry.increment(error)) {
-    const std::string entry_name = entry->path().filename();
-    if (entry_name != name && !entry_name.starts_with(name + "p")) continue;
-    const std::string number =
-        absl::StrReplaceAll(ReadFile(entry->path() / "dev").value_or("none"), {{"\n", ""}});
-    // Btrfs lists another device number, and some programs mount the link instead of the node.
-    if (absl::StrContains(mounts, " " + number + " ") ||
-        absl::StrContains(mounts, " /dev/" + entry_name + " ") ||
-        (!std::filesystem::is_empty(entry->path() / "holders", error) && !error))
-      return true;
-  }
-  return false;
 }
 
 std::string GetDeviceNodePath(uint32_t index) { return fmt::format("/dev/nbd{}", index); }

@@ -43,9 +43,6 @@ absl::Status DisconnectDevice(const std::string& identifier);
 
 // Only reads sysfs. Includes the disconnected devices that are still open.
 std::map<std::string, uint32_t> ListIndexesByIdentifier();
-// Only reads sysfs and procfs, since an open can wait for I/O. True if the device or a partition is mounted
-// in this process's mount namespace, or holds another device.
-bool IsDeviceMounted(const std::string& node_path);
 std::string GetDeviceNodePath(uint32_t index);
 
 }  // namespace sidewinder::kernel_nbd

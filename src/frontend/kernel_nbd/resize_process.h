@@ -9,8 +9,7 @@ namespace sidewinder::kernel_nbd {
 // The program must call RunResizeProcess if it is started under this name with three arguments.
 inline constexpr char kResizeProgramName[] = "sidewinder-nbd-resize";
 
-// Calls GrowDevice in a child process. That call is uninterruptible, so in a thread it would keep a killed
-// daemon from exiting. Runs `callback` on any thread, possibly before it returns.
+// Calls GrowDevice in a child process. Runs `callback` on any thread, possibly before it returns.
 void StartResizeProcess(const Device& device, uint64_t size,
                         const std::function<void(absl::Status)>& callback);
 

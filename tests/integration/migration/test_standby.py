@@ -103,7 +103,7 @@ def test_scrub_needs_no_standby(cluster):
 def test_standby_drops_a_volume_that_was_deleted_while_it_was_down(cluster):
     _, standby = attach_with_standby(cluster)
     cluster.run("cluster", "stop", "host1")
-    cluster.run("volume", "detach", "vol0")
+    cluster.run("volume", "detach", "vol0", "--force")
     cluster.run("volume", "delete", "vol0", "--yes")
     cluster.run("cluster", "start", "host1")
     time.sleep(1)
@@ -280,3 +280,17 @@ def test_handovers_in_both_directions_do_not_deadlock(start_cluster, exit_stack)
         time.sleep(2)
         waits.append(measure_wait(lambda: write_all_volumes(client_index)))
     check_promise(sorted(waits)[1] <= MAX_WAIT, f"the rounds took {waits} s")
+
+
+def test_detach_passes_a_silent_standby_only_if_the_owner_keeps_the_client(cluster):
+    def is_refused(*options):
+        result = cluster.run("volume", "detach", "vol0", *options, check=False)
+        return result.returncode == 1 and "it may have a client" in result.stderr
+
+    owner, _ = attach_with_standby(cluster)
+    cluster.run("cluster", "kill", "host1")
+    assert is_refused("--host", "host1")
+    with RawNbdClient(owner) as client:
+        assert is_refused()
+        cluster.run("volume", "detach", "vol0", "--host", "host1")
+        client.write_data(0, NEW_DATA)
