@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <fstream>
@@ -34,6 +36,22 @@ uint64_t GenerateConnectionId() {
   return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
+// Returns a pidfd of the process that has connected `socket`, a closed descriptor if that has exited, or
+// nothing if it is unknown.
+std::optional<FileDescriptor> OpenPeerPidfd(const FileDescriptor& socket) {
+  constexpr int kPeerPidfdOption = 77;  // SO_PEERPIDFD, since Linux 6.5.
+  int pidfd = -1;
+  socklen_t size = sizeof(pidfd);
+  if (getsockopt(socket.get(), SOL_SOCKET, kPeerPidfdOption, &pidfd, &size) == 0)
+    return FileDescriptor(pidfd);
+  ucred credentials{};
+  size = sizeof(credentials);
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  pidfd = static_cast<int>(syscall(SYS_pidfd_open, credentials.pid, 0));
+  if (pidfd < 0 && errno != ESRCH) return std::nullopt;
+  return FileDescriptor(pidfd);
+}
+
 absl::StatusOr<FileDescriptor> ConnectPrivateSocket(const ProxyPaths& paths) {
   return ConnectUnixSocket(ShortSocketPath(paths.GetPrivateSocketPath()).path());
 }
@@ -42,6 +60,7 @@ absl::StatusOr<FileDescriptor> ConnectPrivateSocket(const ProxyPaths& paths) {
 
 Proxy::Proxy(FileDescriptor frontend_socket, FileDescriptor daemon_socket, ProxyPaths paths)
     : frontend_socket_(std::move(frontend_socket)),
+      client_pidfd_(OpenPeerPidfd(frontend_socket_)),
       paths_(std::move(paths)),
       connection_id_(GenerateConnectionId()),
       daemon_socket_(std::move(daemon_socket)) {}
@@ -168,6 +187,10 @@ absl::Status Proxy::ReconnectDaemon(int16_t frontend_events) {
                                          : kLongReconnectInterval;
   if (HasEvent(frontend_socket_, frontend_events, interval))
     return HasEvent(frontend_socket_, POLLRDHUP) ? CreatePeerClosedError() : absl::OkStatus();
+  // The connection outlives its process if the process has passed it on, even to this proxy. No daemon could
+  // revoke such a client.
+  if (client_pidfd_ && (!client_pidfd_->IsOpen() || HasEvent(*client_pidfd_, POLLIN)))
+    return CreatePeerClosedError();
   if (!settings_.AreRingsInMemory()) return absl::OkStatus();
   ++attempt_count_;
   daemon_socket_ = ConnectPrivateSocket(paths_).value_or(FileDescriptor());

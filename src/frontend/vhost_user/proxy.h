@@ -46,6 +46,7 @@ class Proxy {
   absl::Status WaitForDaemon(int16_t events) const;
 
   const FileDescriptor frontend_socket_;
+  const std::optional<FileDescriptor> client_pidfd_;  // Closed if the process had exited already.
   const ProxyPaths paths_;
   const uint64_t connection_id_;
   MessageReader frontend_reader_;

@@ -6,6 +6,8 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -483,3 +485,15 @@ def test_invalid_message_ends_only_its_connection(cluster, exit_stack, attachmen
         if is_daemon_down:
             cluster.run("cluster", "start", "host0")
     start_qemu(exit_stack, attachment).write_data(0, NEW_DATA)
+
+
+def test_proxy_that_holds_its_own_connection_ends_at_the_detach(cluster, exit_stack, attachment):
+    script = ("import socket, struct, sys; connection = socket.socket(socket.AF_UNIX); "
+              "connection.connect(sys.argv[1]); "  # SET_BACKEND_REQ_FD and GET_FEATURES follow.
+              "socket.send_fds(connection, [struct.pack('<III', 21, 1, 0)], [connection.fileno()]); "
+              "connection.sendall(struct.pack('<III', 1, 1, 0)); assert connection.recv(20)")
+    subprocess.run([sys.executable, "-c", script, attachment["vhost_user_socket_path"]], check=True)
+    exit_stack.callback(lambda: list_proxy_ids(cluster) and kill_proxies(cluster))
+    cluster.run("volume", "detach", "vol0")
+    wait_until(lambda: not list_proxy_ids(cluster), "the proxy has exited", 10)
+    ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user").write_data(0, NEW_DATA)
