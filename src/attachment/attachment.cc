@@ -124,6 +124,7 @@ void Attachment::UpdateSize() {
 void Attachment::HandlePeerSize(uint64_t size) {
   ++peer_state_count_;
   last_peer_size_ = size;
+  environment_.handler.HandlePeerState();
   if (assignment().mode() != pb::ATTACHMENT_MODE_STANDBY || size <= router_.GetSize() ||
       size > kMaxVolumeSize || size % kSectorSize != 0)
     return;

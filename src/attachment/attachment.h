@@ -65,6 +65,7 @@ class Attachment final : private MigrationRouter::Owner {
   // The same for several `ranges`, whose data it returns in order.
   void ServeForwardedReads(std::span<const ByteRange> ranges, ResultCallback<BufferList> callback);
 
+  RateLimiter& rate_limiter() { return rate_limiter_; }
   MigrationRouter& router() { return router_; }
   // Closes the connections of clients that have hung up, and cancels what no client waits for.
   void CancelAbandonedRequests();
@@ -110,7 +111,7 @@ class Attachment final : private MigrationRouter::Owner {
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const override {
     return environment_.handler.GetConnectionState(client);
   }
-  bool HasConnectedVm() const override { return environment_.handler.HasConnectedVm(); }
+  bool HasVm() const override { return environment_.handler.HasVm(); }
   void RevokeProcess(uint64_t guest_id) override { environment_.handler.RevokeProcess(guest_id); }
 
   // Never call this inside a mirror's callback: it may destroy the mirror or the attachment.

@@ -31,10 +31,13 @@ class AttachmentHandler {
   virtual ConnectionState GetConnectionState(BlockDevice::ClientId /*client*/) const {
     return ConnectionState::kOpen;
   }
-  virtual bool HasConnectedVm() const { return false; }
+  // True if a VM that is not revoked uses the volume on this host, even an absent one.
+  virtual bool HasVm() const { return false; }
 
   // Refuses that client process from now on, if it is connected or has lost its connection.
   virtual void RevokeProcess(uint64_t /*guest_id*/) {}
+  // The peer's state may have extended WaitingWriters::ListSupersededProcesses.
+  virtual void HandlePeerState() {}
   virtual void HandleResize() = 0;
   // The controller should get the status at once.
   virtual void HandleStatusChange() = 0;

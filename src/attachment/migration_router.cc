@@ -63,6 +63,12 @@ void MigrationRouter::SynchronizeWithPeer(Task callback) {
   peer_host_.empty() ? callback() : peer_link_.Synchronize(std::move(callback));
 }
 
+PeerVmState MigrationRouter::GetPeerVmState() const {
+  if (peer_host_.empty()) return PeerVmState::kNone;
+  if (!peer_link_.IsSynchronized()) return PeerVmState::kUnknown;
+  return has_peer_vm_ ? PeerVmState::kPresent : PeerVmState::kNone;
+}
+
 pb::PeerState MigrationRouter::BuildPeerState() {
   owner_.FlushRequests(/*includes_all=*/false);
   pb::PeerState state;
@@ -76,7 +82,7 @@ pb::PeerState MigrationRouter::BuildPeerState() {
     entry.set_age_microseconds((loop_.GetTime() - write.arrival_time) / 1us);
     entry.set_is_final(write.close_time.has_value());
   }
-  state.set_has_vm(owner_.HasConnectedVm());
+  state.set_has_vm(owner_.HasVm());
   waiting_writers_.AddToState(state);
   resume_detector_.AddToState(state);
   peer_writes_.AddOverwrittenRanges(state);

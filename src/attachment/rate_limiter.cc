@@ -20,6 +20,11 @@ void RateLimiter::SetLimits(uint64_t iops_limit, uint64_t bytes_per_second_limit
   if (!waiting_requests_.empty()) StartTimer();
 }
 
+void RateLimiter::SetMaxDelay(std::optional<Duration> max_delay) {
+  max_delay_ = max_delay;
+  if (!waiting_requests_.empty()) StartTimer();
+}
+
 void RateLimiter::CancelClientRequests(ClientId client) {
   for (WaitingRequest& entry : ExtractClientRequests(waiting_requests_, client)) entry.request.Cancel();
   device_.CancelClientRequests(client);
@@ -43,7 +48,8 @@ void RateLimiter::SubmitOrEnqueue(uint64_t byte_count, Callback callback, Functi
     return;
   }
   ++delayed_request_count_;
-  waiting_requests_.push_back({client_, byte_count, HeldRequest(std::move(callback), std::move(submit))});
+  waiting_requests_.push_back(
+      {client_, byte_count, loop_.GetTime(), HeldRequest(std::move(callback), std::move(submit))});
   if (!timer_.IsPending()) StartTimer();
 }
 
@@ -74,16 +80,16 @@ void RateLimiter::GetAllocatedRanges(ByteRange range, ResultCallback<std::vector
 
 void RateLimiter::SubmitWaitingRequests() {
   while (!waiting_requests_.empty()) {
-    if (GetDelay() > 0ns) return StartTimer();
+    if (GetRemainingWait() > 0ns) return StartTimer();
     WaitingRequest entry = std::move(waiting_requests_.front());
     waiting_requests_.pop_front();
-    ChargeRequest(entry.byte_count);
+    if (GetDelay() == 0ns) ChargeRequest(entry.byte_count);  // The debt stays that of one request.
     SubmitRequest(entry);
   }
 }
 
 void RateLimiter::StartTimer() {
-  timer_.Start(GetDelay(), [this] { SubmitWaitingRequests(); });
+  timer_.Start(GetRemainingWait(), [this] { SubmitWaitingRequests(); });
 }
 
 void RateLimiter::ChargeRequest(uint64_t byte_count) {
@@ -94,6 +100,12 @@ void RateLimiter::ChargeRequest(uint64_t byte_count) {
 
 Duration RateLimiter::GetDelay() const {
   return std::max(std::max(request_bucket_.ready_time, byte_bucket_.ready_time) - loop_.GetTime(), 0ns);
+}
+
+Duration RateLimiter::GetRemainingWait() const {
+  if (!max_delay_) return GetDelay();
+  return std::clamp<Duration>(waiting_requests_.front().arrival_time + *max_delay_ - loop_.GetTime(), 0ns,
+                              GetDelay());
 }
 
 }  // namespace sidewinder

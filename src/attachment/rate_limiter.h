@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "attachment/held_request.h"
 #include "base/block_device.h"
@@ -24,6 +25,8 @@ class RateLimiter final : public BlockDevice {
   void FlushWaitingRequests();
   // While enabled, each write flushes the waiting requests, itself included.
   void SetFlushOnWrite(bool is_enabled) { should_flush_on_write_ = is_enabled; }
+  // While it is set, a request that has waited for `max_delay` passes regardless of the limits.
+  void SetMaxDelay(std::optional<Duration> max_delay);
   uint64_t GetDelayedRequestCount() const { return delayed_request_count_; }
 
   uint64_t GetSize() const override { return device_.GetSize(); }
@@ -50,6 +53,7 @@ class RateLimiter final : public BlockDevice {
   struct WaitingRequest {
     ClientId client;
     uint64_t byte_count;
+    MonotonicTime arrival_time;
     HeldRequest request;
   };
 
@@ -60,11 +64,14 @@ class RateLimiter final : public BlockDevice {
   void StartTimer();
   void ChargeRequest(uint64_t byte_count);
   Duration GetDelay() const;
+  // Of the first waiting request.
+  Duration GetRemainingWait() const;
 
   EventLoop& loop_;
   BlockDevice& device_;
   ClientId client_ = nullptr;
   bool should_flush_on_write_ = false;
+  std::optional<Duration> max_delay_;
   Bucket request_bucket_;
   Bucket byte_bucket_;
   std::deque<WaitingRequest> waiting_requests_;

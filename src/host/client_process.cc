@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "absl/strings/str_split.h"
 #include "runtime/file_descriptor.h"
 #include "service/files.h"
 #include "service/process_stat.h"
@@ -33,6 +34,24 @@ bool HasOption(std::string_view command_line, std::string_view option) {
   return command_line.find(fmt::format("{0}{1}{0}", '\0', option)) != std::string_view::npos;
 }
 
+// Also resolves the symbolic links of the options `path` and `socket`.
+bool NamesSocket(std::string_view command_line, std::string_view socket_name) {
+  if (command_line.find(socket_name) != std::string_view::npos) return true;
+  const std::vector<std::string> words = absl::StrSplit(
+      std::string(command_line), absl::ByAnyChar(std::string(",=:\"") + '\0'), absl::SkipWhitespace());
+  for (size_t index = 1; index < words.size(); ++index) {
+    if (!words[index - 1].ends_with("path") && !words[index - 1].ends_with("socket")) continue;
+    std::error_code error;
+    if (std::filesystem::canonical(words[index], error).stem() == socket_name) return true;
+  }
+  return false;
+}
+
+// qemu-storage-daemon can also get the option through its monitor.
+bool IsReplayingTool(std::string_view name, std::string_view command_line) {
+  return name.starts_with("qemu-storage") || command_line.find("reconnect-delay") != std::string_view::npos;
+}
+
 }  // namespace
 
 ProcessIdentity GetPeerProcess(int descriptor) {
@@ -55,11 +74,10 @@ absl::StatusOr<ClientKind> ReadClientKind(ProcessIdentity process, std::string_v
   // options.
   if (!name->starts_with("qemu-system") && !name->starts_with("qemu-kvm") && *name != "kvm\n" &&
       !HasOption(*command_line, "-device") && !HasOption(*command_line, "-drive"))
-    return ClientKind::kTool;
+    return IsReplayingTool(*name, *command_line) ? ClientKind::kReplayingTool : ClientKind::kTool;
   if (!HasOption(*command_line, "-incoming") && !HasOption(*command_line, "--incoming"))
     return ClientKind::kBootedVm;
-  return command_line->find(socket_name) != std::string::npos ? ClientKind::kIncomingVm
-                                                              : ClientKind::kMigratedVm;
+  return NamesSocket(*command_line, socket_name) ? ClientKind::kIncomingVm : ClientKind::kMigratedVm;
 }
 
 bool MayBeRunning(ProcessIdentity process) {

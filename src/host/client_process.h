@@ -23,7 +23,7 @@ struct ProcessIdentity {
 ProcessIdentity GetPeerProcess(int descriptor);
 
 // `socket_name` is a part of the volume's socket paths. Fails only if the daemon lacks the descriptors or the
-// memory to read /proc.
+// memory to read /proc. Blocks for as long as the process holds the lock of its memory map.
 absl::StatusOr<ClientKind> ReadClientKind(ProcessIdentity process, std::string_view socket_name);
 
 // False only if `process` is known to have exited.

@@ -21,6 +21,12 @@ absl::Status MakeMappedError(std::string_view subject, ProcessIdentity process) 
                   subject, process.process_id));
 }
 
+absl::Status MakeSecondVmError(ProcessIdentity process, std::string_view user, std::string_view advice = "") {
+  return absl::PermissionDeniedError(
+      fmt::format("refusing the VM with pid={}: the VM {} uses the volume. Stop that VM first{}",
+                  process.process_id, user, advice));
+}
+
 }  // namespace
 
 ClientRegistry::ClientRegistry(const std::filesystem::path& run_directory, VolumeId volume_id)
@@ -44,8 +50,20 @@ absl::Status ClientRegistry::LoadEntries() {
   std::string keyword;
   for (ProcessIdentity process; text >> keyword >> process.process_id >> process.start_time;)
     unplugged_vms_.push_back(process);
+  // Each further line starts with "+", at which earlier releases stop. The loop above has read the first one.
+  text.clear();
+  successions_.clear();
+  for (uint64_t guest_id = 0, value = 0; text >> keyword >> guest_id >> value; text >> keyword) {
+    if (keyword == "precedes") successions_.push_back({guest_id, value});
+    for (Entry& entry : entries) {
+      if (keyword == "kind" && entry.process.Encode() == guest_id)
+        entry.kind = static_cast<ClientKind>(value);
+    }
+  }
   for (Entry& entry : entries) {
-    SW_ASSIGN_OR_RETURN(entry.kind, ClassifyProcess(entry.process));
+    if (entry.kind != ClientKind::kUnknown) continue;
+    SW_ASSIGN_OR_RETURN(const ClientKind kind, ReadClientKind(entry.process, path_.stem().string()));
+    entry.kind = AdjustKind(entry.process, kind);
   }
   entries_ = std::move(entries);
   file_size_ = content.value_or("").size();
@@ -66,6 +84,10 @@ absl::Status ClientRegistry::StoreEntries() {
     append_line(fmt::format("{} {} {}", entry.process.process_id, entry.process.start_time, entry.sequence));
   for (const ProcessIdentity process : unplugged_vms_)
     append_line(fmt::format("unplugged {} {}", process.process_id, process.start_time));
+  for (const Entry& entry : entries_)
+    append_line(fmt::format("+ kind {} {}", entry.process.Encode(), static_cast<int>(entry.kind)));
+  for (const Succession& succession : successions_)
+    append_line(fmt::format("+ precedes {} {}", succession.predecessor_id, succession.successor_id));
   text.resize((std::max({text.size(), file_size_, kPageSize}) + kPageSize - 1) / kPageSize * kPageSize, ' ');
   if (!file_.IsOpen()) file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   int error_number = errno;
@@ -78,9 +100,8 @@ absl::Status ClientRegistry::StoreEntries() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<ClientKind> ClientRegistry::ClassifyProcess(ProcessIdentity process) const {
-  if (std::ranges::count(unplugged_vms_, process) > 0) return ClientKind::kMigratedVm;
-  return ReadClientKind(process, path_.stem().string());
+ClientKind ClientRegistry::AdjustKind(ProcessIdentity process, ClientKind kind) const {
+  return std::ranges::count(unplugged_vms_, process) > 0 ? ClientKind::kMigratedVm : kind;
 }
 
 void ClientRegistry::RemoveUnpluggedVmsThatExited() {
@@ -88,28 +109,44 @@ void ClientRegistry::RemoveUnpluggedVmsThatExited() {
 }
 
 void ClientRegistry::CommitChange() {
+  const auto has_valid_entry = [this](uint64_t guest_id) {
+    return std::ranges::any_of(entries_, [&](const Entry& entry) {
+      return entry.process.Encode() == guest_id && entry.sequence != 0;
+    });
+  };
+  std::erase_if(successions_, [&](const Succession& succession) {
+    return !has_valid_entry(succession.predecessor_id) || !has_valid_entry(succession.successor_id);
+  });
   admitted_writers_.clear();
   is_stored_ = false;
   if (const absl::Status status = SynchronizeFile(); !status.ok()) spdlog::error(status.ToString());
 }
 
 absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdentity process,
-                                                                    uint64_t sequence, bool has_peer_vm) {
+                                                                    const ConnectionContext& context) {
   SW_RETURN_IF_ERROR(RefuseIfRevoked(process.Encode()));
-  SW_ASSIGN_OR_RETURN(const ClientKind kind, ClassifyProcess(process));
   RemoveUnpluggedVmsThatExited();
   entries_.remove_if([](const Entry& entry) { return entry.is_lost && !MayBeRunning(entry.process); });
   auto entry = std::ranges::find_if(
       entries_, [&](const Entry& other) { return other.is_lost && other.process == process; });
   const bool is_reconnect = entry != entries_.end();
-  if (!is_reconnect) {
+  if (is_reconnect) {
+    if (const absl::Status status = CheckReturningClient(*entry, context.return_sequence); !status.ok()) {
+      entry->refusal_time = absl::Now();
+      return status;
+    }
+  } else {
     // A further connection keeps the order of the processes, also once the first one has closed.
     entry = std::ranges::find(entries_, process, &Entry::process);
-    if (entry == entries_.end()) SW_RETURN_IF_ERROR(CheckNewClient(process, kind, has_peer_vm));
+    if (entry == entries_.end()) {
+      SW_RETURN_IF_ERROR(CheckNewClient(process, context));
+      RecordPredecessors(process);
+    }
     entry = entries_.emplace(entry);
   }
   const Entry previous_entry =
-      std::exchange(*entry, {process, sequence, kind, /*is_lost=*/false, /*has_reconnected=*/is_reconnect});
+      std::exchange(*entry, {process, context.sequence, AdjustKind(process, context.kind), /*is_lost=*/false,
+                             /*has_reconnected=*/is_reconnect});
   CommitChange();
   if (const absl::Status status = SynchronizeFile(); !status.ok()) {
     *entry = previous_entry;
@@ -126,24 +163,65 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
 }
 
 // Substitutes for QEMU's image lock, which a socket lacks.
-absl::Status ClientRegistry::CheckNewClient(ProcessIdentity process, ClientKind kind,
-                                            bool has_peer_vm) const {
+absl::Status ClientRegistry::CheckNewClient(ProcessIdentity process, const ConnectionContext& context) const {
+  const ClientKind kind = AdjustKind(process, context.kind);
   if (IsVm(kind) && device_guest_id_) return MakeMappedError("the VM with", process);
   if (!IsVm(kind) || kind == ClientKind::kIncomingVm) return absl::OkStatus();
-  const std::optional<uint64_t> vm_id = FindConnectedVm();
-  // A destination may name its socket through a link, or hot-plug the disk before the migration.
-  if (!vm_id && (!has_peer_vm || kind != ClientKind::kBootedVm)) return absl::OkStatus();
-  return absl::PermissionDeniedError(
-      fmt::format("refusing the VM with pid={}: the VM {} uses the volume. Stop that VM first",
-                  process.process_id, vm_id ? fmt::format("with pid={}", *vm_id) : "on the other host"));
+  if (const std::optional<uint64_t> vm_id = FindCurrentVm(context.return_sequence)) {
+    return MakeSecondVmError(process, fmt::format("with pid={}", *vm_id),
+                             ", or if it has lost its connection, detach and attach the volume");
+  }
+  if (context.peer_vm_state == PeerVmState::kPresent) return MakeSecondVmError(process, "on the other host");
+  if (context.peer_vm_state == PeerVmState::kNone) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("refusing the VM with pid={}: the other host of the migration does not answer, and may "
+                  "have a VM. If it "
+                  "has none, detach that host with --force",
+                  process.process_id));
 }
 
-std::optional<uint64_t> ClientRegistry::FindConnectedVm() const {
+// A detach lets a new VM or a device use the volume while the former VM is absent.
+absl::Status ClientRegistry::CheckReturningClient(const Entry& client, uint64_t return_sequence) const {
+  if (!IsVm(client.kind) || !IsAbsent(client.process)) return absl::OkStatus();
+  if (device_guest_id_) return MakeMappedError("the VM with", client.process);
+  bool is_earlier = true;
+  for (const Entry& other : entries_) {
+    is_earlier &= other.process != client.process;
+    const bool is_migration = (is_earlier ? client : other).kind == ClientKind::kIncomingVm;
+    if (other.process == client.process || is_migration || !IsCurrentVm(other, return_sequence)) continue;
+    // Release 3.0.0 can leave two current VMs. The first to reconnect then keeps the volume.
+    if (!other.is_lost || !IsCurrentVm(client, return_sequence))
+      return MakeSecondVmError(client.process, fmt::format("with pid={}", other.process.process_id));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClientRegistry::CheckNewDevice(uint64_t return_sequence) const {
+  const std::optional<uint64_t> vm_id = FindCurrentVm(return_sequence);
+  if (!vm_id) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the VM with pid={} uses the volume's socket; stop it first", *vm_id));
+}
+
+bool ClientRegistry::IsCurrentVm(const Entry& entry, uint64_t return_sequence) const {
+  return IsVm(entry.kind) && entry.sequence != 0 && (!entry.is_lost || entry.sequence >= return_sequence) &&
+         MayBeRunning(entry.process);
+}
+
+std::optional<uint64_t> ClientRegistry::FindCurrentVm(uint64_t return_sequence) const {
   for (const Entry& entry : entries_) {
-    if (IsVm(entry.kind) && !entry.is_lost && entry.sequence != 0 && MayBeRunning(entry.process))
-      return entry.process.process_id;
+    if (IsCurrentVm(entry, return_sequence)) return entry.process.process_id;
   }
   return std::nullopt;
+}
+
+void ClientRegistry::RecordPredecessors(ProcessIdentity process) {
+  for (const Entry& entry : entries_) {
+    // Revoking the identity {0, 0} would refuse every later process that shares it.
+    const bool is_hidden = entry.process.process_id == 0 && entry.process.start_time != 0;
+    if ((entry.kind == ClientKind::kReplayingTool || is_hidden) && IsAbsent(entry.process))
+      successions_.push_back({entry.process.Encode(), process.Encode()});
+  }
 }
 
 void ClientRegistry::RecordLostConnection(uint64_t guest_id) {
@@ -196,10 +274,13 @@ absl::Status ClientRegistry::AdmitProcessWrite(uint64_t guest_id, uint64_t retur
   const auto writer =
       std::ranges::find(entries_, guest_id, [](const Entry& entry) { return entry.process.Encode(); });
   if (writer == entries_.end()) return absl::InternalError("the writer has no recorded connection");
-  if (!IsVm(writer->kind) && device_guest_id_) return MakeMappedError("the writes of", writer->process);
+  if (device_guest_id_) return MakeMappedError("the writes of", writer->process);
   if (!IsVm(writer->kind)) SW_RETURN_IF_ERROR(CheckToolWrite(*writer, return_sequence));
   for (auto entry = entries_.begin(); IsVm(writer->kind) && entry != writer; ++entry) {
     if (IsVm(entry->kind) && entry->sequence != 0) RevokeProcess(entry->process.Encode());
+  }
+  for (const Succession& succession : std::vector(successions_)) {
+    if (succession.successor_id == guest_id) RevokeProcess(succession.predecessor_id);
   }
   return absl::OkStatus();
 }

@@ -32,23 +32,31 @@ class ClientRegistry {
   // Reads the file unless that has been done, and makes it current. Must succeed before the calls below.
   absl::Status SynchronizeFile();
 
-  // Records a connection under the assignment `sequence`, until the result is destroyed. It replaces a lost
-  // one of `process`. Returns PermissionDenied if that is revoked, or is a second VM beside a connected one,
-  // here or on the other host of a migration.
-  absl::StatusOr<std::shared_ptr<void>> AddConnection(ProcessIdentity process, uint64_t sequence,
-                                                      bool has_peer_vm = false);
+  struct ConnectionContext {
+    ClientKind kind = ClientKind::kUnknown;
+    uint64_t sequence = 0;  // These two are the assignment's.
+    uint64_t return_sequence = 0;
+    PeerVmState peer_vm_state = PeerVmState::kNone;
+  };
+
+  // Records a connection until the result is destroyed. It replaces a lost one of `process`. Returns
+  // PermissionDenied if that is revoked, or is a VM beside a device or another VM, here or on the other host
+  // of a migration. Returns Unavailable if the decision needs an answer of that host.
+  absl::StatusOr<std::shared_ptr<void>> AddConnection(ProcessIdentity process,
+                                                      const ConnectionContext& context);
   // Call when the host ends an open connection, before the result of AddConnection is destroyed.
   void RecordLostConnection(uint64_t guest_id);
   // Records every open connection as lost.
   void RetainConnections();
 
   // Records the volume's kernel device, or its absence. The device writes as a tool does. Since its user may
-  // cache data, it excludes the writes of tools and the connections of further VMs.
+  // cache data, it excludes the writes of tools and the connections of VMs.
   void SetDevice(std::optional<uint64_t> guest_id);
+  absl::Status CheckNewDevice(uint64_t return_sequence) const;
 
-  // Precedes each write. A VM's write revokes the VMs that connected before it, and any write revokes the
-  // absent processes that connected before `return_sequence`. Returns PermissionDenied if the process is
-  // revoked, or is no VM and a VM uses the volume.
+  // Precedes each write. A VM's write revokes the VMs that connected before it. Any write revokes the absent
+  // processes that connected before `return_sequence`, and the writer's predecessors. Returns
+  // PermissionDenied if the process is revoked, or is no VM and a VM uses the volume.
   absl::Status AdmitWrite(uint64_t guest_id, uint64_t return_sequence);
 
   // Revokes the absent processes of a lower `sequence` permanently, since a restore of etcd can lower it.
@@ -56,8 +64,9 @@ class ClientRegistry {
   // Has no effect on a process without a record.
   void RevokeProcess(uint64_t guest_id);
 
-  // Returns the process id of a running VM that is connected and not revoked.
-  std::optional<uint64_t> FindConnectedVm() const;
+  // Returns the process id of a running VM that is not revoked, and is connected or has been since the attach
+  // `return_sequence`.
+  std::optional<uint64_t> FindCurrentVm(uint64_t return_sequence) const;
   ClientKind GetClientKind(uint64_t guest_id) const;
   // True if an open connection of the process has replaced a lost one.
   bool HasReconnected(uint64_t guest_id) const;
@@ -74,22 +83,32 @@ class ClientRegistry {
   struct Entry {
     ProcessIdentity process;
     uint64_t sequence = 0;  // Assignment.sequence at the connection, or 0 once it is revoked.
+    ClientKind kind = ClientKind::kUnknown;
 
     // The file omits the rest.
-    ClientKind kind = ClientKind::kUnknown;
     bool is_lost = true;
     bool has_reconnected = false;
     absl::Time refusal_time = absl::InfinitePast();
   };
 
+  // The predecessor is a replaying tool or a hidden process, and was absent at the successor's first
+  // connection. It may have been terminated, with writes that it has yet to repeat.
+  struct Succession {
+    uint64_t predecessor_id = 0;
+    uint64_t successor_id = 0;
+  };
+
   absl::Status LoadEntries();
   absl::Status StoreEntries();
-  absl::StatusOr<ClientKind> ClassifyProcess(ProcessIdentity process) const;
+  ClientKind AdjustKind(ProcessIdentity process, ClientKind kind) const;
   void RemoveUnpluggedVmsThatExited();
   // Follows each change of `entries_`.
   void CommitChange();
   absl::Status RefuseIfRevoked(uint64_t guest_id);
-  absl::Status CheckNewClient(ProcessIdentity process, ClientKind kind, bool has_peer_vm) const;
+  absl::Status CheckNewClient(ProcessIdentity process, const ConnectionContext& context) const;
+  absl::Status CheckReturningClient(const Entry& client, uint64_t return_sequence) const;
+  bool IsCurrentVm(const Entry& entry, uint64_t return_sequence) const;
+  void RecordPredecessors(ProcessIdentity process);
   absl::Status AdmitProcessWrite(uint64_t guest_id, uint64_t return_sequence);
   absl::Status CheckToolWrite(const Entry& writer, uint64_t return_sequence) const;
   std::vector<uint64_t> ListLostConnections(bool is_revoked) const;
@@ -102,6 +121,7 @@ class ClientRegistry {
   bool is_stored_ = false;
   std::list<Entry> entries_;                    // In the order of their first connections, as in the file.
   std::vector<ProcessIdentity> unplugged_vms_;  // Incoming VMs that have closed their connections.
+  std::vector<Succession> successions_;
   std::optional<uint64_t> device_guest_id_;
   absl::flat_hash_set<uint64_t> admitted_writers_;  // Caches AdmitWrite until the next change.
   CallbackScope scope_;

@@ -45,6 +45,7 @@ void DeviceMapping::Update() {
     Unmap();
   // A restore of etcd can lose `maps_device`, so its absence does not end a mapping.
   if (!record_ && assignment.maps_device()) {
+    if (const absl::Status status = owner_.CheckNewDevice(); !status.ok()) return HandleError(status);
     record_ = {.volume_id = assignment.layout().volume_id(),
                .sequence = assignment.sequence(),
                .nonce = static_cast<uint32_t>(loop_.GenerateRandom())};
@@ -69,7 +70,8 @@ void DeviceMapping::Unmap() {
   }
   record_.reset();
   device_size_ = 0;
-  is_connected_ = is_calling_driver_ = is_resizing_ = false;
+  is_connected_ = is_calling_driver_ = false;
+  SetResizing(false);
   owner_.HandleDeviceChange();
 }
 
@@ -133,14 +135,20 @@ void DeviceMapping::HandleConnectResult(const absl::StatusOr<uint32_t>& index, F
                             })));
 }
 
+void DeviceMapping::SetResizing(bool is_resizing) {
+  is_resizing_ = is_resizing;
+  // Deferring the resize would not do: a limit's queue can grow during it, and may never be empty.
+  attachment_.rate_limiter().SetMaxDelay(is_resizing ? std::optional(kMaxWaitBeforeResize) : std::nullopt);
+}
+
 void DeviceMapping::Resize() {
   // A request that waits for several seconds during a resize fails.
   if (attachment_.GetStatus().activity().oldest_wait_microseconds() * 1us >= kMaxWaitBeforeResize)
     return ScheduleUpdate(kDeviceRetryInterval);
   const uint64_t size = attachment_.device().GetSize();
-  is_resizing_ = true;
+  SetResizing(true);
   auto handle_result = scope_.Bind([this, size](const absl::Status& status) {
-    is_resizing_ = false;
+    SetResizing(false);
     if (!status.ok()) return HandleError(status);
     status_ = absl::OkStatus();
     device_size_ = size;

@@ -17,6 +17,8 @@ class DeviceMapping {
                                     std::shared_ptr<void> registration) = 0;
     // Closes that session, and cancels its requests.
     virtual void CloseDeviceSession(uint64_t guest_id) = 0;
+    // Fails while a VM could change data under the page cache of a new device.
+    virtual absl::Status CheckNewDevice() const = 0;
     virtual void HandleDeviceChange() = 0;
   };
 
@@ -36,6 +38,7 @@ class DeviceMapping {
  private:
   void Connect();
   void HandleConnectResult(const absl::StatusOr<uint32_t>& index, FileDescriptor socket);
+  void SetResizing(bool is_resizing);
   void Resize();
   void HandleError(const absl::Status& status);
   void ScheduleUpdate(Duration delay);

@@ -31,7 +31,8 @@ ExportedVolume::ExportedVolume(UringEventLoop& loop, Network& network, const Hos
                                           .control_plane = client_,
                                           .migration_client = client_,
                                           .handler = *this}),
-      sockets_(loop, context.config.sockets, context.config.run_directory, context.devices, attachment_) {
+      sockets_(loop, context.config.sockets, context.config.run_directory, context.devices,
+               context.process_readers, attachment_) {
   for (const pb::Event& event : state_file_->content().unreported_events()) context_.reports.AddEvent(event);
 }
 

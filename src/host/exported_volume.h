@@ -33,8 +33,9 @@ class ExportedVolume final : private AttachmentHandler {
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const override {
     return sockets_.GetConnectionState(client);
   }
-  bool HasConnectedVm() const override { return sockets_.HasConnectedVm(); }
+  bool HasVm() const override { return sockets_.HasVm(); }
   void RevokeProcess(uint64_t guest_id) override { sockets_.RevokeProcess(guest_id); }
+  void HandlePeerState() override { sockets_.ReplaceSupersededDevice(); }
   void HandleResize() override { sockets_.NotifyResize(); }
   void HandleStatusChange() override { context_.reports.RequestHeartbeat(); }
   void HandleMirrorEvent(const MirrorEvent& event) override;

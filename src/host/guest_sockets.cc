@@ -36,9 +36,10 @@ std::optional<std::string> ReadFinalInput(int descriptor) {
 
 GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config,
                            const std::filesystem::path& run_directory, DeviceDirectory& devices,
-                           Attachment& attachment)
+                           CallPool& process_readers, Attachment& attachment)
     : loop_(loop),
       group_id_(config.group_id),
+      process_readers_(process_readers),
       attachment_(attachment),
       nbd_path_(GetVolumeFilePath(config.directory, attachment.assignment().layout().volume_id(), ".nbd")),
       vhost_user_path_(
@@ -71,14 +72,16 @@ absl::Status GuestSockets::Listen() {
   if (assignment.mode() == pb::ATTACHMENT_MODE_STANDBY)
     clients_.RevokeConnectionsBefore(assignment.return_sequence());
   device_.Update();
+  ReplaceSupersededDevice();
   if (IsListening()) return absl::OkStatus();
   listen_sequence_ = assignment.sequence();
   LoadOutdatedClients();
   const auto accept_connection = [this](FileDescriptor socket) {
-    AdmitClient(std::move(socket), [this](FileDescriptor admitted_socket, uint64_t guest_id,
-                                          std::shared_ptr<void> registration) {
-      StartNbdSession(std::move(admitted_socket), guest_id, std::move(registration));
-    });
+    AdmitClient(
+        std::move(socket), /*is_vhost_user=*/false,
+        [this](FileDescriptor admitted_socket, uint64_t guest_id, std::shared_ptr<void> registration) {
+          StartNbdSession(std::move(admitted_socket), guest_id, std::move(registration));
+        });
   };
   SW_ASSIGN_OR_RETURN(auto nbd_listener,
                       UnixListener::Listen(loop_, nbd_path_, accept_connection, GetPermissions()));
@@ -88,7 +91,7 @@ absl::Status GuestSockets::Listen() {
       .permissions = GetPermissions(),
       .admit_client =
           [this](FileDescriptor socket, VhostUserOptions::SessionStarter start_session) {
-            AdmitClient(std::move(socket),
+            AdmitClient(std::move(socket), /*is_vhost_user=*/true,
                         [this, start_session = std::move(start_session)](auto... arguments) mutable {
                           StartVhostUserSession(std::move(start_session), std::move(arguments)...);
                         });
@@ -141,6 +144,13 @@ void GuestSockets::LoadOutdatedClients() {
   unlink(outdated_path_.c_str());
 }
 
+void GuestSockets::ReplaceSupersededDevice() {
+  const std::optional<uint64_t> guest_id = device_.GetGuestId();
+  if (guest_id &&
+      std::ranges::count(attachment_.router().waiting_writers().ListSupersededProcesses(), *guest_id) > 0)
+    device_.Revoke();
+}
+
 void GuestSockets::NotifyResize() {
   if (vhost_user_export_) vhost_user_export_->NotifyResize();
   if (IsListening()) device_.Update();
@@ -173,27 +183,52 @@ bool GuestSockets::HasClient() const {
   return IsListening() && (nbd_server_.HasActiveSession() || vhost_user_export_->IsConnected());
 }
 
-void GuestSockets::AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session) {
+void GuestSockets::AdmitClient(FileDescriptor socket, bool is_vhost_user,
+                               VhostUserOptions::SessionStarter start_session) {
   constexpr size_t kMaxWaitingClientCount = 2 * NbdServer::kMaxConnectionCount;
+  const ProcessIdentity process = GetPeerProcess(socket.get());
   if (waiting_client_count_ == kMaxWaitingClientCount ||
-      !guest_access_.AdmitProcess(GetPeerProcess(socket.get()), attachment_.assignment().layout()))
+      !guest_access_.AdmitProcess(process, attachment_.assignment().layout()))
     return;
   ++waiting_client_count_;
-  attachment_.router().SynchronizeWithPeer(admission_scope_.Bind(
-      [this, socket = std::move(socket), start_session = std::move(start_session)]() mutable {
-        --waiting_client_count_;
+  auto handle_kind = [this, is_vhost_user,
+                      client = WaitingClient{std::move(socket), std::move(start_session), process}](
+                         const absl::StatusOr<ClientKind>& kind) mutable {
+    if (!kind.ok()) return RefuseClient(kind.status());
+    // The next session repeats the requests of any vhost-user client.
+    client.kind = *kind == ClientKind::kTool && is_vhost_user ? ClientKind::kReplayingTool : *kind;
+    AdmitAfterExchange(std::move(client));
+  };
+  const ClientKind recorded_kind = clients_.GetClientKind(process.Encode());
+  if (recorded_kind != ClientKind::kUnknown) return handle_kind(recorded_kind);
+  process_readers_.StartCall(
+      loop_, [process, name = nbd_path_.stem().string()] { return ReadClientKind(process, name); },
+      admission_scope_.Bind(std::move(handle_kind)));
+}
+
+void GuestSockets::AdmitAfterExchange(WaitingClient client) {
+  constexpr int kMaxExchangeCount = 3;
+  attachment_.router().SynchronizeWithPeer(
+      admission_scope_.Bind([this, client = std::move(client)]() mutable {
         CloseConnectionsWithoutPermit();
         attachment_.CancelAbandonedRequests();
         const pb::Assignment& assignment = attachment_.assignment();
-        const ProcessIdentity process = GetPeerProcess(socket.get());
         auto registration =
-            clients_.AddConnection(process, assignment.sequence(), attachment_.router().HasPeerVm());
-        if (!registration.ok()) {
-          return spdlog::warn("volume={}: {}", assignment.layout().name(),
-                              std::string(registration.status().message()));
-        }
-        start_session(std::move(socket), process.Encode(), *std::move(registration));
+            clients_.AddConnection(client.process, {.kind = client.kind,
+                                                    .sequence = assignment.sequence(),
+                                                    .return_sequence = assignment.return_sequence(),
+                                                    .peer_vm_state = attachment_.router().GetPeerVmState()});
+        if (absl::IsUnavailable(registration.status()) && ++client.exchange_count < kMaxExchangeCount)
+          return AdmitAfterExchange(std::move(client));
+        if (!registration.ok()) return RefuseClient(registration.status());
+        --waiting_client_count_;
+        client.start_session(std::move(client.socket), client.process.Encode(), *std::move(registration));
       }));
+}
+
+void GuestSockets::RefuseClient(const absl::Status& reason) {
+  --waiting_client_count_;
+  spdlog::warn("volume={}: {}", attachment_.assignment().layout().name(), std::string(reason.message()));
 }
 
 void GuestSockets::CloseConnectionsWithoutPermit() {

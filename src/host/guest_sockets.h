@@ -30,7 +30,8 @@ struct GuestSocketConfig {
 class GuestSockets final : private DeviceMapping::Owner {
  public:
   GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config,
-               const std::filesystem::path& run_directory, DeviceDirectory& devices, Attachment& attachment);
+               const std::filesystem::path& run_directory, DeviceDirectory& devices,
+               CallPool& process_readers, Attachment& attachment);
   ~GuestSockets() override { clients_.RetainConnections(); }
 
   // Both are idempotent. Close also ends the connections, and unmaps the kernel device.
@@ -42,6 +43,9 @@ class GuestSockets final : private DeviceMapping::Owner {
     guest_id == device_.GetGuestId() ? device_.Revoke() : clients_.RevokeProcess(guest_id);
   }
 
+  // A superseded process may write again once it has disconnected, which a device never does.
+  void ReplaceSupersededDevice();
+
   // Tells a vhost-user guest and the kernel. NBD has no such message, and reports the size to new
   // connections.
   void NotifyResize();
@@ -52,7 +56,9 @@ class GuestSockets final : private DeviceMapping::Owner {
   bool HasFinalRequests();
   size_t CountFinalWrites() const { return nbd_server_.CountFinalWrites(); }
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const;
-  bool HasConnectedVm() const { return clients_.FindConnectedVm().has_value(); }
+  bool HasVm() const {
+    return clients_.FindCurrentVm(attachment_.assignment().return_sequence()).has_value();
+  }
   std::vector<uint32_t> ListRefusedProcesses() const { return clients_.ListRefusedProcesses(); }
   bool HasLostClient() const { return clients_.HasLostClient(); }
   bool IsListening() const { return nbd_listener_ != nullptr; }
@@ -62,13 +68,26 @@ class GuestSockets final : private DeviceMapping::Owner {
   const DeviceMapping& device() const { return device_; }
 
  private:
+  struct WaitingClient {
+    FileDescriptor socket;
+    VhostUserOptions::SessionStarter start_session;
+    ProcessIdentity process;
+    ClientKind kind = ClientKind::kUnknown;
+    int exchange_count = 0;
+  };
+
   void StartDeviceSession(FileDescriptor socket, uint64_t guest_id,
                           std::shared_ptr<void> registration) override;
   void CloseDeviceSession(uint64_t guest_id) override { nbd_server_.CloseProcessConnections(guest_id); }
+  absl::Status CheckNewDevice() const override {
+    return clients_.CheckNewDevice(attachment_.assignment().return_sequence());
+  }
   void HandleDeviceChange() override { clients_.SetDevice(device_.GetGuestId()); }
 
   // Runs `start_session` once no write of an earlier connection, on either host, can follow the client's.
-  void AdmitClient(FileDescriptor socket, VhostUserOptions::SessionStarter start_session);
+  void AdmitClient(FileDescriptor socket, bool is_vhost_user, VhostUserOptions::SessionStarter start_session);
+  void AdmitAfterExchange(WaitingClient client);
+  void RefuseClient(const absl::Status& reason);
   // Keeps a domain that has lost the volume from reading what a later client writes.
   void CloseConnectionsWithoutPermit();
   void StartVhostUserSession(VhostUserOptions::SessionStarter start_session, FileDescriptor socket,
@@ -84,6 +103,7 @@ class GuestSockets final : private DeviceMapping::Owner {
 
   UringEventLoop& loop_;
   const std::optional<gid_t> group_id_;
+  CallPool& process_readers_;
   Attachment& attachment_;
   const std::filesystem::path nbd_path_;
   const std::filesystem::path vhost_user_path_;

@@ -21,6 +21,7 @@ struct HostContext {
   LaggingServers& lagging_servers;
   CopyPacer& copy_pacer;
   DeviceDirectory& devices;
+  CallPool& process_readers;  // Runs ReadClientKind.
 };
 
 }  // namespace sidewinder

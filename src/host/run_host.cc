@@ -83,9 +83,10 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
   LaggingServers lagging_servers;
   CopyPacer copy_pacer;
   DeviceDirectory devices(config.node.name, config.sockets.directory);
-  return ServeVolumes(
-      {config, state_directory, *connector, rpc, reports, lagging_servers, copy_pacer, devices},
-      transport_options.address_cache);
+  CallPool process_readers;
+  return ServeVolumes({config, state_directory, *connector, rpc, reports, lagging_servers, copy_pacer,
+                       devices, process_readers},
+                      transport_options.address_cache);
 }
 
 }  // namespace sidewinder

@@ -118,6 +118,52 @@ def check_file_system(guest):
     assert guest.list_io_errors() == []
 
 
+def check_detach_guard(guest):
+    def expect_refusal(reason):
+        with pytest.raises(RuntimeError, match=reason):
+            guest.run_sidewinder("volume", "detach", "guarded")
+
+    def stop_process(process_id):
+        guest.run(f"kill {process_id}; while grep -qs '^State:.[^Z]' /proc/{process_id}/status; do :; done")
+
+    path = create_device(guest, "guarded")
+    guest.run(f"/usr/bin/mke2fs -q -t ext4 {path}")
+    process_id = guest.run(f"unshare -m sh -c 'mount {path} /mnt && touch /tmp/mounted && exec sleep 3600' "
+                           ">/dev/null 2>&1 & echo $!").strip()
+    wait_until(lambda: run_check(guest, "test -e /tmp/mounted"), "another mount namespace has the device")
+    assert not run_check(guest, "grep -q ' /mnt ' /proc/mounts")
+    expect_refusal("is mounted")
+    stop_process(process_id)
+    process_id = guest.run(f"exec 3>>{path}; sleep 3600 >/dev/null 2>&1 & echo $!").strip()
+    expect_refusal(f"is open for writing in pid={process_id} ")
+    stop_process(process_id)
+
+    node, _ = hold_open(guest, path)  # Only the last close writes dirty pages back.
+    guest.run_sidewinder("cluster", "pause", "server0", "server1")
+    guest.run(f"echo dirty | /usr/bin/dd of={node} bs=4k conv=sync,notrunc status=none")
+    expect_refusal("may be in use")
+    guest.run_sidewinder("cluster", "resume", "server0", "server1")
+    wait_until_healthy(guest, "guarded")
+    guest.run(f"echo last | /usr/bin/dd of={node} bs=4k conv=sync,notrunc status=none")
+    guest.run_sidewinder("volume", "detach", "guarded")
+    assert read_text(guest, guest.attach_device("guarded")) == "last"
+
+
+def check_superseded_destination(guest):
+    source = create_device(guest, "superseded")
+    destination = guest.attach_device("superseded", "host1", "--standby")
+    node, _ = hold_open(guest, destination)
+    guest.run_sidewinder("cluster", "pause", "controller0")  # Delays the handover.
+    guest.run(f"({format_write('stale', node)}; echo $? >/tmp/superseded) >/dev/null 2>&1 &")
+    wait_until(lambda: run_check(guest, f"{format_write('resumed', source)} && test -s /tmp/superseded"),
+               "the destination's write ends")
+    assert guest.run("cat /tmp/superseded") == "1\n"
+    guest.run_sidewinder("cluster", "resume", "controller0")
+    wait_until(lambda: guest.run(f"readlink {destination} || echo {node}").strip() != node, "a new device")
+    guest.run(format_write("second", destination))
+    assert read_text(guest, source) == "second"
+
+
 def check_faults(guest):
     path = create_device(guest, "faults")
     for action in ("kill", "stop"):
@@ -172,7 +218,9 @@ def check_missed_detach_of_standby(guest):
     path = guest.attach_device("missed", "host1", "--standby")
     node, _ = hold_open(guest, path)
     guest.run_sidewinder("cluster", "kill", "host1")
-    guest.run_sidewinder("volume", "detach", "missed", "--host", "host1")
+    with pytest.raises(RuntimeError, match="use --force"):  # The device may be mounted.
+        guest.run_sidewinder("volume", "detach", "missed", "--host", "host1")
+    guest.run_sidewinder("volume", "detach", "missed", "--host", "host1", "--force")
     guest.run(format_write("current", source))
     guest.run("sed -i '/^controllers/s/:[0-9]*/:1/' /tmp/cluster/host1/host.toml")
     start_host(guest, "host1")
@@ -259,7 +307,8 @@ def test_kernel_block_device():
         try:
             guest.start_cluster()
             for check in (check_refusals, check_device_older_than_state_file, check_file_system, check_faults,
-                          check_live_migration, check_detach_and_index_reuse, check_missed_takeover,
+                          check_live_migration, check_superseded_destination, check_detach_guard,
+                          check_detach_and_index_reuse, check_missed_takeover,
                           check_lost_run_directory, check_missed_detach_of_standby):
                 start_time = time.monotonic()
                 check(guest)
@@ -328,6 +377,22 @@ def test_daemon_that_is_killed_during_a_resize_exits():
         start_host(guest, "host0")
         wait_until(lambda: run_check(guest, "test -s /tmp/status"), "the write ends")
         assert (guest.run("cat /tmp/status"), read_text(guest, path)) == ("0\n", "late")
+
+
+@pytest.mark.isolated
+def test_resize_fails_no_request_behind_a_limit():
+    with HostGuest("linux-image-6.12-cloud-amd64") as guest:
+        guest.run("insmod /nbd.ko")
+        guest.start_cluster()
+        path = create_device(guest, "limited")
+        guest.run_sidewinder("volume", "limit", "limited", "--iops", 2)  # Each request then waits for 16 s.
+        guest.run(f"fio --name=load --thread --filename={path} --direct=1 --ioengine=psync --rw=randwrite "
+                  "--numjobs=32 --size=32M --time_based --runtime=600 >/dev/null 2>&1 &")
+        wait_until(lambda: count_writes(guest, path) >= 4, "the device completes writes")
+        guest.run_sidewinder("volume", "resize", "limited", "--size", "128M")
+        wait_until(lambda: get_device_size(guest, path) == 128 * MIB or guest.list_io_errors(),
+                   "the device grows")
+        assert guest.list_io_errors() == []
 
 
 def test_released_host_is_refused_before_a_takeover(start_cluster):

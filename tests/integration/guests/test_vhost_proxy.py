@@ -62,8 +62,10 @@ def start_slow_migration(cluster, source, destination):
 
 def start_migration_with_logged_read(cluster, exit_stack, suite="bookworm"):
     """Returns the owner's attachment, the source, whose slot 1 has read NEW_DATA, and the destination."""
-    owner, standby = attach_with_standby(cluster)
+    cluster.create_volume("vol0", "1G")
+    owner = attach_volume(cluster, "host0")
     source = start_qemu(exit_stack, owner, suite=suite)
+    standby = attach_volume(cluster, "host1", "--standby")
     destination = start_qemu(exit_stack, standby, "-incoming", "defer", suite=suite)
     source.write_data(0, NEW_DATA)
     start_slow_migration(cluster, source, destination)

@@ -27,6 +27,14 @@ def idle_guest(cluster, exit_stack, attachment):
     return guest
 
 
+def release_absent_vm(cluster, exit_stack, attachment, frontend="nbd"):
+    """Checks that the absent VM excludes another one, and then lifts that by a detach and an attach."""
+    with pytest.raises((RuntimeError, ConnectionError)):
+        ScriptedGuest(exit_stack, attachment, frontend)
+    cluster.run("volume", "detach", "vol0")
+    attach_volume(cluster, "host0")
+
+
 def read_host_log(cluster):
     return "".join(path.read_text() for path in cluster.directory.glob("host0/*.log"))
 
@@ -114,6 +122,9 @@ def test_terminated_vm_does_not_overwrite_its_successor(start_cluster, exit_stac
     old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
     delay_writes(cluster, cause)
     terminate_vm_with_queued_writes(cluster, old_guest, is_paused=True)
+    release_absent_vm(cluster, exit_stack, attachment, frontend)
+    if cause == "standby":
+        attach_volume(cluster, "host1", "--standby")
     guest = ScriptedGuest(exit_stack, attachment, frontend)
     old_guest.process.send_signal(signal.SIGCONT)  # An earlier reconnect would have kept the successor out.
     guest.write_data(LAST_OFFSET, NEW_DATA)
@@ -124,21 +135,31 @@ def test_terminated_vm_does_not_overwrite_its_successor(start_cluster, exit_stac
 
 
 @pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
-def test_reconnected_terminated_vm_does_not_overwrite_its_successor(cluster, exit_stack, idle_guest,
-                                                                    attachment, frontend):
+def test_absent_vm_does_not_reconnect_beside_its_successor(cluster, exit_stack, idle_guest, attachment,
+                                                           frontend):
+    release_absent_vm(cluster, exit_stack, attachment, frontend)
     guest = ScriptedGuest(exit_stack, attachment, frontend)
-    idle_guest.read_data()
-    delay_writes(cluster, "limit")
-    for slot in range(QUEUED_WRITE_COUNT):
-        idle_guest.submit_request(slot, idle_guest.WRITE, slot * BLOCK_SIZE, data=OLD_DATA)
-    time.sleep(0.3)  # QEMU reads its queue.
-    idle_guest.process.terminate()
-    guest.write_data(LAST_OFFSET, NEW_DATA)
-    idle_guest.process.wait(timeout=60)
-    check_promise(guest.read_data(LAST_OFFSET) == NEW_DATA, "the VM has overwritten its successor's data")
+    idle_guest.submit_request(0, idle_guest.WRITE, 0, data=NEW_DATA)
+    wait_until_exited_or_refused(cluster, idle_guest)
+    check_promise(guest.read_data() == OLD_DATA, "the VM has written beside its successor")
+    guest.kill()  # It has not written, so the first VM continues.
+    idle_guest.wait_for_request(0)
+
+
+def test_absent_vm_keeps_its_disk_if_a_second_vm_boots(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, hosts=2)
+    owner, standby = attach_with_standby(cluster)
+    idle_guest = ScriptedGuest(exit_stack, owner, "nbd")
+    restart_node(cluster, "host0")
+    wait_until(lambda: cluster.get_volume("vol0")["refreshed"], "host0 answers")
+    for endpoint in (owner, standby):
+        with pytest.raises((RuntimeError, ConnectionError)):
+            ScriptedGuest(exit_stack, endpoint, "nbd")
+    idle_guest.write_data(0, NEW_DATA)
 
 
 def test_successor_of_an_absent_vm_does_not_wait(cluster, exit_stack, idle_guest, attachment):
+    release_absent_vm(cluster, exit_stack, attachment)
     guest = ScriptedGuest(exit_stack, attachment, "nbd")
     check_promise(measure_wait(lambda: guest.write_data(0, NEW_DATA)) <= MAX_WAIT, "the write has waited")
     idle_guest.submit_request(0, idle_guest.WRITE, 0, data=OLD_DATA)
@@ -198,10 +219,18 @@ def test_vhost_user_vm_that_was_refused_as_a_second_client_keeps_its_record(clus
     cluster.run("volume", "detach", "vol0")
     kill_proxies(cluster)
     old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
-    guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user")
+    destination = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user",
+                                "-incoming", "defer")
     socket_link.symlink_to(attachment["vhost_user_socket_path"])
     wait_until(lambda: "refused a second front end" in read_host_log(cluster), "the old VM reconnects")
     check_promise(cluster.get_volume("vol0")["attachment"]["has_lost_client"], "the old VM has no record")
+    socket_link.unlink()
+    destination.kill()
+    with RawNbdClient(attachment) as client, pytest.raises(PermissionError):
+        client.write_data(0, NEW_DATA)  # The old VM has reconnected since the attach.
+    cluster.run("volume", "detach", "vol0")
+    guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user")
+    socket_link.symlink_to(attachment["vhost_user_socket_path"])
     guest.write_data(0, NEW_DATA)
     guest.kill()
     time.sleep(2.5)  # QEMU reconnects every second.
@@ -210,6 +239,7 @@ def test_vhost_user_vm_that_was_refused_as_a_second_client_keeps_its_record(clus
 
 
 def test_hot_plug_beside_an_absent_client_does_not_block_qemu(cluster, exit_stack, idle_guest, attachment):
+    release_absent_vm(cluster, exit_stack, attachment)
     cluster.create_volume("vol1", "1G")
     guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host0", name="vol1"), "vhost-user")
     address = {"type": "unix", "data": {"path": attachment["vhost_user_socket_path"]}}
@@ -219,3 +249,30 @@ def test_hot_plug_beside_an_absent_client_does_not_block_qemu(cluster, exit_stac
     guest.run_qmp("device_add", driver="vhost-user-blk-pci", chardev="second", addr="5")
     wait = time.monotonic() - start_time
     check_promise(wait <= MAX_WAIT, f"QEMU was blocked for {wait:.1f} s")
+
+
+def test_terminated_storage_daemon_does_not_overwrite_its_successor(cluster, exit_stack, attachment):
+    path = cluster.directory / "export"
+    process = subprocess.Popen([
+        "qemu-storage-daemon", "--blockdev",
+        "driver=nbd,node-name=disk,server.type=unix,reconnect-delay=86400,"
+        f"server.path={attachment['nbd_uri'].split('socket=')[1]}", "--nbd-server",
+        f"addr.type=unix,addr.path={path}", "--export", "type=nbd,id=export,node-name=disk,name=,writable=on",
+        "--pidfile", f"{path}.pid"])
+    exit_stack.callback(process.wait)
+    exit_stack.callback(process.kill)
+    wait_until(path.with_suffix(".pid").exists, "qemu-storage-daemon listens")
+    old_client = exit_stack.enter_context(RawNbdClient({"nbd_uri": f"socket={path}"}))
+    cluster.run("cluster", "kill", "host0")
+    old_client.send_request(old_client.WRITE, data=OLD_DATA)
+    time.sleep(0.3)  # It reads the request.
+    process.terminate()
+    process.send_signal(signal.SIGSTOP)  # Selects the time of the reconnect.
+    cluster.run("cluster", "start", "host0")
+    cluster.wait_until_healthy()
+    with RawNbdClient(attachment) as client:
+        client.write_data(0, NEW_DATA)
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: process.poll() is not None or cluster.get_volume("vol0")["refused_process_ids"],
+                   "it has reconnected")
+        check_promise(client.read_data() == NEW_DATA, "it has overwritten its successor's data")

@@ -52,6 +52,14 @@ def queue_write_on_destination(cluster, exit_stack, *fault, frontend="nbd"):
     return source, destination
 
 
+def replace_vm(cluster, exit_stack, guest, attachment):
+    """Returns a new VM on the host of `guest`. Only an incoming one starts while the other host is silent."""
+    successor = ScriptedGuest(exit_stack, attachment, "nbd", "-incoming", "defer")
+    guest.migrate_to(successor, cluster.directory)
+    guest.kill()
+    return successor
+
+
 @pytest.mark.parametrize("has_outage", [False, True])
 def test_final_write_on_standby_precedes_later_connection_to_owner(cluster, has_outage):
     for attempt in range(1 if has_outage else 5):
@@ -257,8 +265,14 @@ def test_terminated_destination_spares_a_resumed_source_that_it_never_reached(st
                                                                               is_saving):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     cluster.run("cluster", "partition", "host0", "host1")
-    source, destination = queue_write_on_destination(cluster, exit_stack, "pause", "controller0",
-                                                     frontend="vhost-user")
+    cluster.create_volume("vol0", "1G")
+    source = ScriptedGuest(exit_stack, attach_volume(cluster, "host0"), "vhost-user")
+    destination = ScriptedGuest(exit_stack, attach_volume(cluster, "host1", "--standby"), "vhost-user",
+                                "-incoming", "defer")
+    source.migrate_to(destination, cluster.directory)
+    cluster.run("cluster", "pause", "controller0")
+    destination.submit_request(0, destination.WRITE, 0, data=OLD_DATA)
+    time.sleep(1)
     if is_saving:
         destination.run_qmp("migrate-set-parameters", **{"max-bandwidth": 1000})
         destination.run_qmp("migrate", uri="exec:cat >/dev/null")
@@ -656,8 +670,7 @@ def test_write_of_terminated_destination_spares_source_that_has_exited(cluster, 
     destination.process.terminate()
     source.run_qmp("cont")
     source.write_data(0, NEW_DATA)
-    source.kill()
-    guest = ScriptedGuest(exit_stack, cluster.get_volume("vol0"), "nbd")  # Before the destination reconnects.
+    guest = replace_vm(cluster, exit_stack, source, cluster.get_volume("vol0"))
     cluster.run("cluster", "start", "host1")
     wait_until(lambda: destination.process.poll() is not None
                or "Detach the host" in get_wait_reason(cluster), "the destination has sent its write", 60)
@@ -841,8 +854,7 @@ def test_stalled_destination_spares_the_successor_of_its_resumed_source(start_cl
     cluster.run("cluster", "partition", "host0", "host1")
     source.run_qmp("cont")
     source.write_data(0, NEW_DATA)
-    source.kill()
-    guest = ScriptedGuest(exit_stack, owner, "nbd")
+    guest = replace_vm(cluster, exit_stack, source, owner)
     guest.write_data(offset, NEW_DATA)
     destination.process.send_signal(signal.SIGCONT)
     time.sleep(1)

@@ -1,9 +1,13 @@
 """A second QEMU connects to a volume that a VM uses."""
 
+import os
+import platform
+import re
 import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -64,6 +68,28 @@ def test_second_vm_does_not_boot_on_the_other_host_of_a_migration(cluster, exit_
     destination.write_data(0, NEW_DATA)
     destination.kill()
     assert ScriptedGuest(exit_stack, attachment, frontend).read_data() == NEW_DATA
+
+
+@pytest.mark.parametrize("silent_host", ["host0", "host1"])
+def test_vm_does_not_boot_while_the_other_host_is_silent(cluster, exit_stack, attachment, silent_host):
+    standby = attach_volume(cluster, "host1", "--standby")
+    endpoint = standby if silent_host == "host0" else attachment
+    cluster.run("cluster", "pause", silent_host)
+    check_second_vm_does_not_start(exit_stack, endpoint)
+    cluster.run("cluster", "resume", silent_host)
+    ScriptedGuest(exit_stack, endpoint, "nbd").write_data(0, NEW_DATA)
+
+
+def test_unrelated_incoming_vm_does_not_plug_a_volume_that_the_other_host_uses(cluster, exit_stack,
+                                                                               attachment):
+    ScriptedGuest(exit_stack, attachment, "nbd")
+    standby = attach_volume(cluster, "host1", "--standby")
+    cluster.create_volume("vol1", "1G")
+    guest = ScriptedGuest(exit_stack, attach_volume(cluster, "host1", name="vol1"), "nbd",
+                          "-incoming", "defer")
+    with pytest.raises(AssertionError, match="blockdev-add failed"):
+        guest.run_qmp("blockdev-add", driver="nbd", server=get_nbd_address(standby),
+                      **{"node-name": "second"})
 
 
 def test_vm_boots_once_a_terminated_destination_with_a_held_write_is_killed(cluster, exit_stack):
@@ -192,3 +218,37 @@ def test_hidden_terminated_vm_does_not_overwrite_its_successor(cluster, exit_sta
         guest.write_data(39 * BLOCK_SIZE, NEW_DATA)
     old_guest.process.wait(timeout=60)
     check_promise(guest.read_data(39 * BLOCK_SIZE) == NEW_DATA, "the VM has overwritten its successor's data")
+
+
+def test_vm_in_another_pid_namespace_does_not_overwrite_its_successor(cluster, exit_stack, attachment):
+    prefix = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this user cannot create a PID namespace")
+    if tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < (6, 9):
+        pytest.skip("this kernel gives such processes no identity")
+
+    def start_daemon():
+        daemon = subprocess.Popen([*prefix, SIDEWINDER_EXECUTABLE, "host", "--config",
+                                   cluster.directory / "host0/host.toml"])
+        exit_stack.callback(daemon.wait)
+        exit_stack.callback(daemon.kill)
+        wait_until(is_listening, "the daemon listens")
+        return daemon
+
+    def is_listening():
+        probe = ["nbdinfo", "--size", attachment["nbd_uri"]]
+        return subprocess.run(probe, capture_output=True).returncode == 0
+
+    cluster.run("cluster", "stop", "host0")
+    daemon = start_daemon()
+    old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    child_id = Path(f"/proc/{daemon.pid}/task/{daemon.pid}/children").read_text()
+    os.kill(int(child_id), signal.SIGKILL)
+    daemon.wait()
+    start_daemon()
+    guest = ScriptedGuest(exit_stack, attachment, "nbd")
+    guest.write_data(0, NEW_DATA)
+    old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
+    wait_until(lambda: cluster.get_volume("vol0")["refused_process_ids"] or guest.read_data() != NEW_DATA,
+               "the old VM has reconnected")
+    check_new_data(guest)

@@ -40,7 +40,7 @@ struct MigrationRouterTest : testing::Test, MigrationClient, MigrationRouter::Ow
   uint64_t GetLastWriteSequence() const override { return 0; }
   void RecordDiscardedWrites(size_t write_count, std::string_view) override { discard_count += write_count; }
   ConnectionState GetConnectionState(BlockDevice::ClientId) const override { return ConnectionState::kOpen; }
-  bool HasConnectedVm() const override { return false; }
+  bool HasVm() const override { return false; }
   void RevokeProcess(uint64_t guest_id) override { revoked_ids.push_back(guest_id); }
   void SetUp() override {
     router.SetSize(kGiB);

@@ -45,6 +45,20 @@ TEST_F(RateLimiterTest, RequestLargerThanBurstDelaysItsSuccessor) {
   EXPECT_EQ(device.requests.size(), 2);
 }
 
+TEST_F(RateLimiterTest, MaxDelayBoundsTheWaitAndLeavesNoDebt) {
+  limiter.SetLimits(0, kMiB);
+  StartReads(32, kMiB);
+  limiter.SetMaxDelay(1s);
+  scheduler.RunFor(500ms);
+  EXPECT_EQ(device.requests.size(), 1);
+  scheduler.RunFor(600ms);
+  EXPECT_EQ(device.requests.size(), 32);
+  limiter.SetMaxDelay(std::nullopt);
+  StartReads(32, kMiB);
+  scheduler.RunFor(3s);
+  EXPECT_EQ(device.requests.size(), 35);
+}
+
 TEST_F(RateLimiterTest, ZeroingUsesNoBandwidthButNeverOvertakesWrite) {
   limiter.SetLimits(0, kMiB);
   limiter.WriteZeroes({0, kGiB}, [](auto) {});

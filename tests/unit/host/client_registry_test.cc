@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/status_macros.h"
 #include "host/private_directory.h"
 #include "service/files.h"
 #include "service/process_stat.h"
@@ -43,14 +44,19 @@ class ClientRegistryTest : public testing::Test {
     EXPECT_TRUE(registry_->SynchronizeFile().ok());
   }
 
-  absl::Status Connect(ProcessIdentity process, uint64_t sequence = 10) {
-    auto registration = registry_->AddConnection(process, sequence);
+  // `sequence` is also the `return_sequence`, so a higher one stands for a detach and an attach.
+  absl::Status Connect(ProcessIdentity process, uint64_t sequence = 10,
+                       PeerVmState peer_vm_state = PeerVmState::kNone) {
+    SW_ASSIGN_OR_RETURN(ClientKind kind, ReadClientKind(process, "socket"));
+    if (process == destination_vm_) kind = ClientKind::kIncomingVm;
+    auto registration = registry_->AddConnection(process, {kind, sequence, sequence, peer_vm_state});
     if (registration.ok()) registrations_[process.Encode()] = *registration;
     return registration.status();
   }
 
-  // Leaves both VMs connected.
+  // Leaves both VMs connected, which only a migration permits.
   void ConnectNewVmWhileOldVmIsAbsent() {
+    destination_vm_ = new_vm_;
     ASSERT_TRUE(Connect(old_vm_).ok());
     RestartDaemon();
     ASSERT_TRUE(Connect(new_vm_).ok() && Connect(old_vm_).ok());
@@ -73,6 +79,7 @@ class ClientRegistryTest : public testing::Test {
   std::vector<pid_t> child_ids_;
   std::optional<ClientRegistry> registry_;
   std::map<uint64_t, std::shared_ptr<void>> registrations_;
+  std::optional<ProcessIdentity> destination_vm_;
   const ProcessIdentity old_vm_ = StartProcess("qemu-system-x86");
   const ProcessIdentity new_vm_ = StartProcess("qemu-kvm");
   const ProcessIdentity tool_ = StartProcess("qemu-img");
@@ -122,6 +129,7 @@ TEST_F(ClientRegistryTest, RefusedWriteRevokesNobody) {
   RestartDaemon();
   ASSERT_TRUE(Connect(new_vm_).ok() && Connect(tool_).ok());
   EXPECT_FALSE(MayWrite(tool_));
+  registrations_.erase(new_vm_.Encode());
   EXPECT_TRUE(Connect(old_vm_).ok());
 }
 
@@ -184,6 +192,75 @@ TEST_F(ClientRegistryTest, DeviceWriteRevokesOnlyAVmThatADetachHasDisconnected) 
   EXPECT_FALSE(MayWrite(kDevice));
   EXPECT_TRUE(MayWrite(kDevice, /*return_sequence=*/11));
   EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_)));
+}
+
+TEST_F(ClientRegistryTest, AbsentVmDoesNotReconnectBesideADevice) {
+  ASSERT_TRUE(Connect(old_vm_).ok());
+  RestartDaemon();
+  EXPECT_FALSE(registry_->CheckNewDevice(/*return_sequence=*/10).ok());
+  EXPECT_TRUE(registry_->CheckNewDevice(/*return_sequence=*/11).ok());
+  registry_->SetDevice(ProcessIdentity{.start_time = 1}.Encode());
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_, 11)));
+  registry_->SetDevice(std::nullopt);
+  EXPECT_TRUE(Connect(old_vm_, 12).ok() && MayWrite(old_vm_, 12));
+}
+
+TEST_F(ClientRegistryTest, AbsentVmExcludesAnotherUntilADetach) {
+  ASSERT_TRUE(Connect(old_vm_).ok());
+  RestartDaemon();
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_)));
+  ASSERT_TRUE(Connect(new_vm_, 11).ok());
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_, 11)));
+  RestartDaemon();
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_, 11)));
+  EXPECT_TRUE(Connect(old_vm_, 12).ok());  // Nobody has written.
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_, 12)));
+}
+
+TEST_F(ClientRegistryTest, OnlyOneOfTwoVmsThatThePreviousReleaseHasAdmittedReconnects) {
+  const std::string text = fmt::format("{} {} 10\n{} {} 10\n", old_vm_.process_id, old_vm_.start_time,
+                                       new_vm_.process_id, new_vm_.start_time);
+  ASSERT_TRUE(ReplaceFile(GetVolumeFilePath(directory_.path(), 1, ".clients"), text).ok());
+  RestartDaemon();
+  EXPECT_TRUE(Connect(old_vm_).ok());
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_)));
+}
+
+TEST_F(ClientRegistryTest, OnlyADestinationConnectsUnlessThePeerHasNoVm) {
+  EXPECT_TRUE(absl::IsUnavailable(Connect(new_vm_, 10, PeerVmState::kUnknown)));
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_, 10, PeerVmState::kPresent)));
+  EXPECT_FALSE(
+      registry_->AddConnection(new_vm_, {ClientKind::kMigratedVm, 10, 10, PeerVmState::kPresent}).ok());
+  EXPECT_TRUE(Connect(tool_, 10, PeerVmState::kUnknown).ok());
+  destination_vm_ = new_vm_;
+  EXPECT_TRUE(Connect(new_vm_, 10, PeerVmState::kUnknown).ok());
+}
+
+TEST_F(ClientRegistryTest, WriteRevokesAReplayingOrHiddenClientThatWasAbsentAtItsFirstConnection) {
+  for (const ProcessIdentity predecessor :
+       {StartProcess("qemu-storage-da"), ProcessIdentity{.start_time = 7}}) {
+    const ProcessIdentity concurrent_tool = StartProcess("fio");
+    const ProcessIdentity successor = StartProcess("fio");
+    ASSERT_TRUE(Connect(predecessor).ok() && Connect(concurrent_tool).ok());
+    RestartDaemon();
+    ASSERT_TRUE(Connect(successor).ok());
+    RestartDaemon();
+    EXPECT_TRUE(Connect(concurrent_tool).ok() && MayWrite(concurrent_tool));
+    EXPECT_TRUE(Connect(predecessor).ok() && MayWrite(predecessor));
+    EXPECT_TRUE(Connect(successor).ok() && MayWrite(successor));
+    EXPECT_FALSE(MayWrite(predecessor));
+    EXPECT_TRUE(MayWrite(concurrent_tool));
+  }
+}
+
+// Before Linux 6.9, the processes of another PID namespace share one identity.
+TEST_F(ClientRegistryTest, DISABLED_ClientWithoutAnIdentityDoesNotWriteAfterItsSuccessor) {
+  constexpr ProcessIdentity kHiddenProcess;
+  ASSERT_TRUE(Connect(kHiddenProcess).ok());
+  RestartDaemon();
+  const auto successor = registry_->AddConnection(kHiddenProcess, {ClientKind::kUnknown, 10, 10});
+  const bool has_successor_written = successor.ok() && MayWrite(kHiddenProcess);
+  EXPECT_FALSE(has_successor_written && Connect(kHiddenProcess).ok() && MayWrite(kHiddenProcess));
 }
 
 }  // namespace

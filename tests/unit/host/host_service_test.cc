@@ -77,8 +77,9 @@ struct HostServiceTest : testing::Test {
   LaggingServers lagging_servers;
   CopyPacer copy_pacer;
   DeviceDirectory devices{"host0", directory.path()};
-  const HostContext context{config,  state_directory, *connector, rpc,
-                            reports, lagging_servers, copy_pacer, devices};
+  CallPool process_readers;
+  const HostContext context{config,     state_directory, *connector,     rpc, reports, lagging_servers,
+                            copy_pacer, devices,         process_readers};
   AttachmentRegistry registry{context};
   HostService service{registry};
   const std::unique_ptr<RpcServer> server = transport.StartServer(host_port.address, {&service}).value();
