@@ -1,14 +1,11 @@
-# A failed durable write could drop written-back data
+# A failed flush inside a durable write loses acknowledged writes
 
-**Found by** an independent model tester of the store, by reading the code. No injectable fault shows it, so only a unit test does.
+**Found by** an independent model tester, on a loop device whose medium has a volatile write cache.
 
-**Symptom.** On a device without FUA, a durable write includes a flush. If that failed and the device dropped its cache, the next checkpoint retired records whose write-back was gone.
+**Symptom.** One flush failed and the device dropped its cache. Nothing was ejected, `status` was `ok`, and `ok-to-stop` accepted the peer. Without the peer, 3 to 40 acknowledged blocks read as `EIO`, in 4 of 4 runs. Nothing was lost if the cache stayed, or if the failed flush was a checkpoint's own.
 
-**Cause.** Only a failed `Flush` made the store repeat its volatile writes.
+**Cause.** On a device without FUA, the kernel runs a durable write as a write and a flush. The store repeats write-back only after an error of `RetryingDisk::Flush`. After a failed durable write it repeats only that write, so the next flush succeeds and the checkpoint retires the journal. By reading, probes and the stored mark hide such an error too.
 
-**Fix.** `CacheLossDetectingDisk` lies below the retries of bad blocks, so it sees every failed durable write. The next flush then reports a lost cache. The repeated writes are durable, since on a disk with steady errors
-no repetition would otherwise get through without another loss.
+**Fix.** Open; none has been tried.
 
-**Cost.** After a write error, the unflushed write-back is written twice. That is normally a few MiB.
-
-**Test.** `WriteErrorTest.FailedDurableWriteThatDropsTheCacheLosesNothing`.
+**Test.** `test_failed_flush_of_a_durable_write_loses_no_write`, an expected failure.
