@@ -67,6 +67,7 @@ void FoundVolume::AddReplica(const pb::ServerRegistration& server, const pb::Dis
   replica.snapshots = stored.snapshots();
   replica.fence_generation = stored.fence().generation();
   replica.may_lack_label_update = stored.may_lack_label_update();
+  replica.is_clone = stored.is_clone();
   replica.is_open = stored.open();
   replica.is_rolled_back = stored.rolled_back();
   replica.is_unconfirmed = stored.is_unconfirmed();

@@ -17,6 +17,7 @@ struct FoundReplica {
   bool may_lack_label_update = false;
   bool is_disk_up = false;
   bool has_disk_failed = false;
+  bool is_clone = false;
   bool is_open = false;
   bool is_rolled_back = false;
   bool is_unconfirmed = false;

@@ -89,6 +89,17 @@ void RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t
   RaiseLayoutRevision(volume, unix_milliseconds);
 }
 
+void ReturnKeptReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds) {
+  auto& kept_replicas = *volume.mutable_removed_stale_replicas();
+  const auto kept = std::ranges::find(kept_replicas, replica_id, &pb::ReplicaLocation::replica_id);
+  SW_CHECK(kept != kept_replicas.end());
+  pb::ReplicaLocation& replica = *volume.mutable_layout()->add_replicas() = *kept;
+  replica.set_retiring(true);
+  replica.clear_is_replaced_for_outage();
+  kept_replicas.erase(kept);
+  RaiseLayoutRevision(volume, unix_milliseconds);
+}
+
 bool HasDeletableReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
                          const Topology& topology) {
   return std::ranges::any_of(volume.removed_stale_replicas(), [&](const pb::ReplicaLocation& replica) {
@@ -107,6 +118,7 @@ std::vector<pb::Tombstone> DeleteExpendableReplicas(pb::VolumeRecord& volume, co
     }
     tombstones.push_back(MakeTombstone(volume.layout().volume_id(), *replica));
     SetIdPresent(*volume.mutable_incomplete_replica_ids(), replica->replica_id(), false);
+    SetIdPresent(*volume.mutable_unlisted_replica_ids(), replica->replica_id(), false);
     replica = replicas.erase(replica);
   }
   return tombstones;

@@ -27,6 +27,9 @@ void CancelMove(pb::VolumeRecord& volume, ReplicaId old_replica_id, ReplicaId re
 // Takes a replica that is outside the stored set out of the layout. Its data is kept.
 void RemoveStaleReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
 
+// Adds one of VolumeRecord.removed_stale_replicas to the layout as a retiring replica. Requires a free slot.
+void ReturnKeptReplica(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
+
 // True if DeleteExpendableReplicas would delete one.
 bool HasDeletableReplica(const pb::VolumeRecord& volume, const VolumeHealth& health,
                          const Topology& topology);

@@ -5,6 +5,20 @@
 #include "protocol/messages.h"
 
 namespace sidewinder {
+namespace {
+
+bool HasRepairableDamage(const pb::VolumeRecord& volume, const Topology& topology) {
+  const auto has_damaged_disk = [&](const pb::ReplicaLocation& replica) {
+    const pb::DiskReport& disk = topology.GetDiskReport(replica);
+    return !disk.damaged_replica_ids().empty() || !disk.damage_summaries().empty();
+  };
+  return std::ranges::any_of(volume.layout().replicas(), has_damaged_disk) &&
+         std::ranges::any_of(AssessVolume(volume, topology).replicas, [](const ReplicaAssessment& replica) {
+           return replica.IsInSync() && replica.awaits_repair;
+         });
+}
+
+}  // namespace
 
 void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& result,
                       uint64_t unix_milliseconds) {
@@ -43,20 +57,19 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
                : std::max(volume->created_unix_milliseconds(), volume->last_scrub().unix_milliseconds());
   };
   const auto is_due = [&](const SharedVolume& volume) {
-    const auto needs_scrub = [&](const pb::ReplicaLocation& replica) {
+    const auto needs_protection = [&](const pb::ReplicaLocation& replica) {
       const pb::DiskReport& disk = fleet.topology.GetDiskReport(replica);
-      return (volume->unreadable().total_bytes() == 0 &&
-              ContainsId(disk.damaged_replica_ids(), replica.replica_id())) ||
-             (!disk.lacks_checksum_space() &&
-              ContainsId(disk.unprotected_replica_ids(), replica.replica_id()));
+      return volume->last_scrub().mismatch_bytes() == 0 && !disk.lacks_checksum_space() &&
+             ContainsId(disk.unprotected_replica_ids(), replica.replica_id());
     };
     const auto is_older_than = [&](Duration age) {
       return get_scrub_time(volume) + ToMilliseconds(age) <= unix_milliseconds;
     };
     constexpr Duration kProtectionRetryInterval = 1min;
     return (scrub_interval > 0s && is_older_than(scrub_interval)) ||
-           (volume->last_scrub().mismatch_bytes() == 0 && is_older_than(kProtectionRetryInterval) &&
-            std::ranges::any_of(volume->layout().replicas(), needs_scrub));
+           (is_older_than(kProtectionRetryInterval) &&
+            (std::ranges::any_of(volume->layout().replicas(), needs_protection) ||
+             HasRepairableDamage(*volume, fleet.topology)));
   };
   std::set<std::string> busy_servers;
   const auto reserve_servers = [&](const SharedVolume& volume) {
@@ -86,7 +99,11 @@ std::vector<SharedVolume> PlanScrubs(const FleetSnapshot& fleet, const std::set<
     const bool lacks_only_third = health.state == pb::admin::Volume::DEGRADED &&
                                   health.available_copy_count == 2 && GetReplicaCount(volume->layout()) > 2;
     const auto permits_scrub = [&](const ReplicaAssessment& replica) {
-      return is_idle_source(replica) || (lacks_only_third && !replica.IsInSync() && !replica.IsReachable());
+      // A replaced replica stays until that repair.
+      const bool is_replaced =
+          replica.location->retiring() && !replica.IsInSync() && HasRepairableDamage(*volume, fleet.topology);
+      return is_idle_source(replica) || is_replaced ||
+             (lacks_only_third && !replica.IsInSync() && !replica.IsReachable());
     };
     if ((health.is_settled || lacks_only_third) && std::ranges::all_of(health.replicas, permits_scrub) &&
         (volume->owner_host().empty() || fleet.topology.IsHostUp(volume->owner_host()))) {

@@ -54,7 +54,7 @@ bool IsLayoutFull(const pb::VolumeRecord& volume) {
 bool IsBackfillSource(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                       const ReplicaAssessment& replica) {
   return replica.condition != ReplicaCondition::kLost && replica.condition != ReplicaCondition::kRolledBack &&
-         IsNeededForSnapshots(volume, health, topology, *replica.location);
+         IsNeededForBackfill(volume, health, topology, *replica.location);
 }
 
 // Returns a retiring replica that can leave the layout, or 0.
@@ -293,9 +293,7 @@ std::optional<RepairStep> RepairPlanner::PlanStaleRemoval(const pb::VolumeRecord
   const bool is_surplus =
       !volume.layout().has_mismatch() && (kept_copy_count >= GetReplicaCount(volume.layout()) || needs_room);
   const auto holds_last_copy = [&](const ReplicaAssessment& replica) {
-    return HoldsLastSnapshotCopy(
-        volume, topology, [&](const auto& other) { return &other == replica.location; },
-        /*needs_backfill_source=*/true);
+    return HoldsLastBackfillSource(volume, topology, *replica.location);
   };
   const auto should_stay = [&](const ReplicaAssessment& replica) {
     if (IsInSync(volume.membership(), replica.location->replica_id())) return true;

@@ -51,7 +51,8 @@ LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& h
   const bool may_differ = health.has_damage || (loses_member && HasMismatch(volume));
   const bool loses_snapshot = HoldsLastSnapshotCopy(
       volume, topology,
-      [&](const pb::ReplicaLocation& replica) { return ContainsId(replica_ids, replica.replica_id()); });
+      [&](const pb::ReplicaLocation& replica) { return ContainsId(replica_ids, replica.replica_id()); },
+      /*is_permanent=*/true);
   return has_reliable_survivor && !may_differ && !loses_snapshot ? LossRisk::kNone : LossRisk::kUnreliable;
 }
 

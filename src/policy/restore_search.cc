@@ -26,6 +26,15 @@ bool WasCreationCommitted(const FoundVolume& found, const Topology& topology) {
   return label.etcd_term_id() != 0 || found.highest_generation != 0;
 }
 
+// A clone has data from its creation on, and a replica that was not found may have the only label of its
+// commit.
+bool MayBeCommittedClone(const FoundVolume& found) {
+  const auto is_clone = [](const auto& entry) { return entry.second.is_clone; };
+  const auto is_found = [&](const auto& entry) { return found.replicas.contains(entry.first); };
+  return std::ranges::any_of(found.replicas, is_clone) &&
+         !std::ranges::all_of(found.labelled_replicas, is_found);
+}
+
 }  // namespace
 
 const pb::ServerReport* FleetInventory::FindListedServer(const std::string& server) const {
@@ -91,7 +100,8 @@ std::vector<pb::VolumeRecord> FleetInventory::ListUnknownVolumes(const std::set<
   for (const auto& [volume_id, found] : volumes_) {
     const pb::ReplicaLabel& label = found.latest_label;
     if (known_volume_ids.contains(volume_id) || deleted_volume_ids_.contains(volume_id) ||
-        !ValidateName("volume", label.volume_name()).ok() || !WasCreationCommitted(found, topology) ||
+        !ValidateName("volume", label.volume_name()).ok() ||
+        !(WasCreationCommitted(found, topology) || MayBeCommittedClone(found)) ||
         IsRemainderOfDeletion(found, topology))
       continue;
     pb::VolumeLayout layout;

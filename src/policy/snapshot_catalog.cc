@@ -7,6 +7,7 @@
 #include "policy/layout_changes.h"
 #include "policy/owner_suspension.h"
 #include "policy/ownership.h"
+#include "policy/restored_layout.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -70,6 +71,9 @@ std::vector<pb::SnapshotDescription> ListUnknownSnapshots(const pb::VolumeRecord
     known_ids.insert(snapshot.snapshot_id());
   std::vector<pb::SnapshotDescription> unknown;
   for (const auto& [replica_id, stored] : listings) {
+    // No deletion reaches a replica outside the layout, so only a restore explains a snapshot that is new.
+    if (FindReplica(volume, replica_id) == nullptr && !ContainsId(volume.unlisted_replica_ids(), replica_id))
+      continue;
     for (const pb::SnapshotCopy& copy : stored.snapshots()) {
       if (!stored.rolled_back() && IsCompleteCopy(copy) &&
           known_ids.insert(copy.description().snapshot_id()).second)
@@ -101,10 +105,12 @@ void RecordUnknownSnapshots(pb::VolumeRecord& volume, const ReplicaListings& lis
 
 void UpdateSnapshotHolders(pb::VolumeRecord& volume, const ReplicaListings& listings) {
   const auto replicas = ListStoredReplicas(volume);
+  // A rolled-back disk may be an old copy of one that still has its snapshots.
   const auto is_outdated = [&](uint32_t holder_id) {
     return std::ranges::none_of(replicas, [&](const pb::ReplicaLocation* replica) {
+      const auto listing = listings.find(replica->replica_id());
       return static_cast<uint32_t>(replica->replica_id()) == holder_id &&
-             !listings.contains(replica->replica_id());
+             (listing == listings.end() || listing->second.rolled_back());
     });
   };
   std::map<SnapshotId, pb::SnapshotRecord*> snapshots;
@@ -122,13 +128,22 @@ void UpdateSnapshotHolders(pb::VolumeRecord& volume, const ReplicaListings& list
       entry->second->set_allocated_bytes(max_bytes = std::max(max_bytes, copy.allocated_bytes()));
     }
   }
-  for (const auto& [snapshot_id, snapshot] : snapshots) std::ranges::sort(*snapshot->mutable_holder_ids());
+  const auto is_rolled_back = [&](uint32_t holder_id) {
+    return std::ranges::any_of(listings, [&](const auto& listing) {
+      return static_cast<uint32_t>(listing.first) == holder_id && listing.second.rolled_back();
+    });
+  };
+  for (const auto& [snapshot_id, snapshot] : snapshots) {
+    if (allocated_bytes.contains(snapshot_id))
+      EraseEntriesIf(*snapshot->mutable_holder_ids(), is_rolled_back);
+    std::ranges::sort(*snapshot->mutable_holder_ids());
+  }
 }
 
 void UpdateCatalogListings(pb::VolumeRecord& volume, const ReplicaListings& listings) {
   auto& entries = *volume.mutable_catalog()->mutable_listings();
   EraseEntriesIf(entries, [&](const pb::SnapshotCatalog::Listing& entry) {
-    return listings.contains(entry.replica_id()) || FindReplica(volume, entry.replica_id()) == nullptr;
+    return listings.contains(entry.replica_id()) || !IsReplicaStored(volume, entry.replica_id());
   });
   for (const auto& [replica_id, stored] : listings) {
     uint64_t digest = 0;
@@ -140,7 +155,7 @@ void UpdateCatalogListings(pb::VolumeRecord& volume, const ReplicaListings& list
       has_deleted_copy |=
           ContainsId(volume.layout().deleted_snapshot_ids(), copy.description().snapshot_id());
     }
-    if (FindReplica(volume, replica_id) == nullptr) continue;
+    if (!IsReplicaStored(volume, replica_id)) continue;
     pb::SnapshotCatalog::Listing& entry = *entries.Add();
     entry.set_replica_id(replica_id);
     entry.set_digest(digest);
@@ -256,9 +271,21 @@ absl::Status RemoveNamedSnapshot(pb::VolumeRecord& volume, const std::string& na
 void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings,
                            uint64_t unix_milliseconds) {
   RecordUnknownSnapshots(volume, listings, unix_milliseconds);
+  EraseEntriesIf(*volume.mutable_unlisted_replica_ids(),
+                 [&](ReplicaId replica_id) { return listings.contains(replica_id); });
   if (!volume.has_catalog()) return;
   UpdateSnapshotHolders(volume, listings);
   UpdateCatalogListings(volume, listings);
+}
+
+void DeleteUnknownSnapshots(pb::VolumeRecord& volume, const pb::StoredReplica& stored,
+                            uint64_t unix_milliseconds) {
+  for (const pb::SnapshotCopy& copy : stored.snapshots()) {
+    const SnapshotId snapshot_id = copy.description().snapshot_id();
+    if (IsCompleteCopy(copy) &&
+        FindMutableSnapshot(volume, &pb::SnapshotRecord::snapshot_id, snapshot_id) == nullptr)
+      AddSnapshotTombstone(volume, snapshot_id, unix_milliseconds);
+  }
 }
 
 void DropSnapshotTombstones(pb::VolumeRecord& volume, const ReplicaListings& listings,
@@ -282,7 +309,10 @@ void AdoptSnapshots(const pb::VolumeRecord& stored, const FoundVolume& found, pb
   *rebuilt.mutable_layout()->mutable_deleted_snapshot_ids() = stored.layout().deleted_snapshot_ids();
   ReplicaListings listings;
   bool is_complete = true;
+  rebuilt.clear_unlisted_replica_ids();
   for (const pb::ReplicaLocation* replica : ListStoredReplicas(rebuilt)) {
+    if (!ContainsId(rebuilt.layout().lost_replica_ids(), replica->replica_id()))
+      rebuilt.add_unlisted_replica_ids(replica->replica_id());
     const auto entry = found.replicas.find(replica->replica_id());
     is_complete &= entry != found.replicas.end() && !entry->second.is_rolled_back;
     if (entry == found.replicas.end()) continue;

@@ -59,6 +59,9 @@ absl::Status RemoveNamedSnapshot(pb::VolumeRecord& volume, const std::string& na
 // are unused. `listings` must have been read after `volume`.
 void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings,
                            uint64_t unix_milliseconds);
+// Orders the deletion of the complete copies of `stored` that the catalog lacks.
+void DeleteUnknownSnapshots(pb::VolumeRecord& volume, const pb::StoredReplica& stored,
+                            uint64_t unix_milliseconds);
 // Drops the orders to delete snapshots that no replica has. Requires that the owner had the layout before
 // `listings` were read.
 void DropSnapshotTombstones(pb::VolumeRecord& volume, const ReplicaListings& listings,

@@ -7,58 +7,53 @@
 #include "policy/owner_suspension.h"
 #include "policy/placement.h"
 #include "policy/redundancy.h"
+#include "policy/snapshot_copies.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
 
-bool IsSnapshotHolder(const pb::SnapshotRecord& snapshot, const pb::ReplicaLocation& replica) {
-  return std::ranges::count(snapshot.holder_ids(), static_cast<uint32_t>(replica.replica_id())) > 0;
+// Disregards the changes of the layout's replicas.
+bool NeedsListing(const pb::VolumeRecord& volume, const Topology& topology) {
+  if (volume.unlisted_replica_ids().empty() && volume.removed_stale_replicas().empty()) return false;
+  return std::ranges::any_of(ListStoredReplicas(volume), [&](const pb::ReplicaLocation* replica) {
+    const bool is_outdated = FindReplica(volume, replica->replica_id()) == nullptr && UsesSnapshots(volume) &&
+                             topology.GetSnapshotReport(*replica).digest != 0 &&
+                             !IsListingCurrent(volume, *replica, topology);
+    return (is_outdated || ContainsId(volume.unlisted_replica_ids(), replica->replica_id())) &&
+           CanListReplica(volume, *replica, topology);
+  });
 }
 
-bool HasReadableCopies(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
-                       const Topology& topology) {
-  return topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kAvailable ||
-         topology.IsReplicaReadOnly(volume, replica);
+// An owner could get nothing from `replica` that the layout's other replicas lack.
+bool HasOtherBackfillSource(const pb::SnapshotRecord& snapshot, const VolumeCopies& copies,
+                            const ReplicaCopies& replica) {
+  return std::ranges::any_of(copies, [&](const ReplicaCopies& other) {
+    return other.location != replica.location && other.is_in_layout && other.IsAvailable(snapshot) &&
+           (replica.report.has_damage || !other.report.has_damage);
+  });
 }
 
-// Each stored replica that is not missing, and whether it can be read.
-using ReplicaAvailability = std::vector<std::pair<const pb::ReplicaLocation*, bool>>;
-
-ReplicaAvailability ListReplicaAvailability(const pb::VolumeRecord& volume, const Topology& topology) {
-  ReplicaAvailability replicas;
-  for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume)) {
-    if (topology.GetReplicaCondition(volume, *replica) != ReplicaCondition::kMissing)
-      replicas.emplace_back(replica, HasReadableCopies(volume, *replica, topology));
-  }
-  return replicas;
-}
-
-bool IsSnapshotReady(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot,
-                     const ReplicaAvailability& replicas) {
-  absl::InlinedVector<std::string_view, kMaxReplicaCount> servers;
-  for (const auto& [replica, is_available] : replicas) {
-    if (is_available && IsSnapshotHolder(snapshot, *replica) &&
-        std::ranges::count(servers, replica->server()) == 0)
-      servers.push_back(replica->server());
-  }
-  return std::ssize(servers) >= GetReplicaCount(volume.layout());
-}
-
-const pb::SnapshotCatalog::Listing* FindCatalogListing(const pb::VolumeRecord& volume,
-                                                       const pb::ReplicaLocation& replica) {
-  const auto& entries = volume.catalog().listings();
-  const auto entry =
-      std::ranges::find(entries, replica.replica_id(), &pb::SnapshotCatalog::Listing::replica_id);
-  return entry == entries.end() ? nullptr : &*entry;
-}
-
-// True if the catalog has exactly the complete copies that the server of `replica` reports.
-bool IsListingCurrent(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
-                      const Topology& topology) {
-  const uint64_t digest = topology.GetSnapshotReport(replica).digest;
-  if (const auto* entry = FindCatalogListing(volume, replica)) return entry->digest() == digest;
-  return digest == 0 && !UsesSnapshots(volume);
+// True if the reliable replicas that are not retiring lack the volume's count of copies of a snapshot that
+// `replica` may hold.
+bool LacksReplacementCopies(const pb::VolumeRecord& volume, const VolumeHealth& health,
+                            const Topology& topology, const pb::ReplicaLocation& replica, bool is_permanent) {
+  // Only an in-sync replica gets snapshots.
+  if (ContainsId(volume.incomplete_replica_ids(), replica.replica_id())) return false;
+  const ReplicaCopies own = AssessReplicaCopies(volume, replica, topology);
+  const bool is_known = !own.is_in_layout || IsListingCurrent(volume, replica, topology);
+  // It may have a snapshot that the catalog lacks.
+  if (!is_known && CanListReplica(volume, replica, topology)) return true;
+  const VolumeCopies copies = AssessVolumeCopies(volume, topology);
+  return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
+    if (IsSnapshotPending(snapshot)) return own.is_in_layout;
+    const auto has_proven_copy = [&](const ReplicaAssessment& other) {
+      return !other.location->retiring() && IsReplicaReliable(other, topology) &&
+             copies[&other - health.replicas.data()].CanReplace(snapshot, own, is_permanent);
+    };
+    return (!is_known || IsSnapshotHolder(snapshot, replica)) &&
+           health.CountServers(has_proven_copy) < GetReplicaCount(volume.layout());
+  });
 }
 
 // A merge changes the space of a snapshot, and not the digest.
@@ -71,6 +66,7 @@ bool IsSpaceOutdated(const pb::VolumeRecord& volume, const pb::ReplicaLocation& 
 }
 
 bool IsCatalogOutdated(const pb::VolumeRecord& volume, const Topology& topology, uint64_t unix_milliseconds) {
+  if (NeedsListing(volume, topology) || FindKeptBackfillSource(volume, topology) != nullptr) return true;
   const pb::SnapshotCatalog& catalog = volume.catalog();
   const bool has_tombstones = volume.has_catalog() && !volume.layout().deleted_snapshot_ids().empty();
   bool can_drop_tombstones =
@@ -124,17 +120,17 @@ absl::Status CheckSnapshotSpace(const pb::VolumeRecord& volume, const pb::Replic
 std::vector<const pb::ReplicaLocation*> ListAvailableCopies(const pb::VolumeRecord& volume,
                                                             const pb::SnapshotRecord& snapshot,
                                                             const Topology& topology) {
-  std::vector<const pb::ReplicaLocation*> replicas = ListStoredReplicas(volume);
-  std::erase_if(replicas, [&](const pb::ReplicaLocation* replica) {
-    return !IsSnapshotHolder(snapshot, *replica) || !HasReadableCopies(volume, *replica, topology);
-  });
+  std::vector<const pb::ReplicaLocation*> replicas;
+  for (const ReplicaCopies& replica : AssessVolumeCopies(volume, topology)) {
+    if (replica.IsAvailable(snapshot)) replicas.push_back(replica.location);
+  }
   return replicas;
 }
 
 std::vector<pb::admin::Snapshot> DescribeSnapshots(const pb::VolumeRecord& volume, const Topology& topology) {
   std::vector<pb::admin::Snapshot> descriptions;
   if (!UsesSnapshots(volume)) return descriptions;
-  const ReplicaAvailability replicas = ListReplicaAvailability(volume, topology);
+  const VolumeCopies replicas = AssessVolumeCopies(volume, topology);
   for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
     if (!IsSnapshotVisible(snapshot)) continue;
     pb::admin::Snapshot& description = descriptions.emplace_back();
@@ -144,11 +140,15 @@ std::vector<pb::admin::Snapshot> DescribeSnapshots(const pb::VolumeRecord& volum
     description.set_size_bytes(snapshot.size_bytes());
     description.set_allocated_bytes(snapshot.allocated_bytes());
     description.set_created_unix_milliseconds(snapshot.created_unix_milliseconds());
-    for (const auto& [replica, is_available] : replicas) {
-      if (IsSnapshotHolder(snapshot, *replica) &&
-          std::ranges::count(description.servers(), replica->server()) == 0)
-        *(is_available ? description.add_servers() : description.add_unavailable_servers()) =
-            replica->server();
+    for (const ReplicaCopies& replica : replicas) {
+      const std::string& server = replica.location->server();
+      // A missing replica is of interest only if its return would matter.
+      const bool is_shown =
+          replica.condition != ReplicaCondition::kMissing || snapshot.holder_ids_size() == 1;
+      if (is_shown && IsSnapshotHolder(snapshot, *replica.location) &&
+          std::ranges::count(description.servers(), server) == 0)
+        *(replica.IsAvailable(snapshot) ? description.add_servers() : description.add_unavailable_servers()) =
+            server;
     }
     if (IsSnapshotReady(volume, snapshot, replicas)) {
       description.set_state(pb::admin::Snapshot::READY);
@@ -163,7 +163,7 @@ std::vector<pb::admin::Snapshot> DescribeSnapshots(const pb::VolumeRecord& volum
 
 int CountDegradedSnapshots(const pb::VolumeRecord& volume, const Topology& topology) {
   if (!UsesSnapshots(volume)) return 0;
-  const ReplicaAvailability replicas = ListReplicaAvailability(volume, topology);
+  const VolumeCopies replicas = AssessVolumeCopies(volume, topology);
   return std::ranges::count_if(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
     return IsSnapshotVisible(snapshot) && !IsSnapshotReady(volume, snapshot, replicas);
   });
@@ -171,42 +171,63 @@ int CountDegradedSnapshots(const pb::VolumeRecord& volume, const Topology& topol
 
 bool IsNeededForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& health,
                           const Topology& topology, const pb::ReplicaLocation& replica) {
-  // Only an in-sync replica gets snapshots.
-  if (ContainsId(volume.incomplete_replica_ids(), replica.replica_id()) ||
-      topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kMissing)
+  return MayHoldUnknownSnapshots(volume, replica, topology) ||
+         LacksReplacementCopies(volume, health, topology, replica, /*is_permanent=*/true);
+}
+
+bool IsNeededForBackfill(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
+                         const pb::ReplicaLocation& replica) {
+  return topology.GetReplicaCondition(volume, replica) != ReplicaCondition::kMissing &&
+         LacksReplacementCopies(volume, health, topology, replica, /*is_permanent=*/false);
+}
+
+bool HoldsLastBackfillSource(const pb::VolumeRecord& volume, const Topology& topology,
+                             const pb::ReplicaLocation& replica) {
+  const ReplicaCopies own = AssessReplicaCopies(volume, replica, topology);
+  if (own.condition == ReplicaCondition::kMissing || own.condition == ReplicaCondition::kRolledBack)
     return false;
-  const bool is_in_layout = FindReplica(volume, replica.replica_id()) != nullptr;
-  const bool is_known = !is_in_layout || IsListingCurrent(volume, replica, topology);
-  // It may have a snapshot that the catalog lacks.
-  if (!is_known && CanListReplica(volume, replica, topology)) return true;
+  const VolumeCopies copies = AssessVolumeCopies(volume, topology);
   return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
-    if (IsSnapshotPending(snapshot)) return is_in_layout;
-    const auto has_proven_copy = [&](const ReplicaAssessment& other) {
-      const pb::ReplicaLocation& location = *other.location;
-      return !location.retiring() && IsSnapshotHolder(snapshot, location) &&
-             IsReplicaReliable(other, topology) && IsListingCurrent(volume, location, topology) &&
-             !topology.GetSnapshotReport(location).has_damage;
-    };
-    return (!is_known || IsSnapshotHolder(snapshot, replica)) &&
-           health.CountServers(has_proven_copy) < GetReplicaCount(volume.layout());
+    return IsSnapshotHolder(snapshot, replica) && !HasOtherBackfillSource(snapshot, copies, own);
   });
+}
+
+const pb::ReplicaLocation* FindKeptBackfillSource(const pb::VolumeRecord& volume, const Topology& topology) {
+  if (volume.removed_stale_replicas().empty() || !UsesSnapshots(volume) ||
+      volume.layout().replicas_size() >= GetFullLayoutSize(volume.layout()))
+    return nullptr;
+  const VolumeHealth health = AssessVolume(volume, topology);
+  if (!health.HasSource()) return nullptr;
+  // A rebuild would take the slot of a read-only replica again.
+  const bool may_need_slot =
+      LacksReplica(volume) || !std::ranges::all_of(health.replicas, &ReplicaAssessment::IsSource);
+  for (const pb::ReplicaLocation& replica : volume.removed_stale_replicas()) {
+    const ReplicaCopies copies = AssessReplicaCopies(volume, replica, topology);
+    if (copies.is_readable && copies.is_confirmed &&
+        (copies.condition == ReplicaCondition::kAvailable || !may_need_slot) &&
+        HoldsLastBackfillSource(volume, topology, replica))
+      return &replica;
+  }
+  return nullptr;
 }
 
 bool HoldsLastSnapshotCopy(const pb::VolumeRecord& volume, const Topology& topology,
                            absl::FunctionRef<bool(const pb::ReplicaLocation&)> is_affected,
-                           bool needs_backfill_source) {
-  return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
-    const auto is_affected_copy = [&](const pb::ReplicaLocation* replica) {
-      const ReplicaCondition condition = topology.GetReplicaCondition(volume, *replica);
-      return is_affected(*replica) && IsSnapshotHolder(snapshot, *replica) &&
-             condition != ReplicaCondition::kMissing && condition != ReplicaCondition::kRolledBack;
-    };
-    const auto is_remaining_copy = [&](const pb::ReplicaLocation* replica) {
-      return !is_affected(*replica) && !topology.GetSnapshotReport(*replica).has_damage &&
-             (!needs_backfill_source || FindReplica(volume, replica->replica_id()) != nullptr);
-    };
-    return std::ranges::any_of(ListStoredReplicas(volume), is_affected_copy) &&
-           std::ranges::none_of(ListAvailableCopies(volume, snapshot, topology), is_remaining_copy);
+                           bool is_permanent) {
+  if (!UsesSnapshots(volume) && volume.unlisted_replica_ids().empty()) return false;
+  const VolumeCopies copies = AssessVolumeCopies(volume, topology);
+  return std::ranges::any_of(copies, [&](const ReplicaCopies& replica) {
+    // A restart is what brings the right disk back.
+    const bool is_on_wrong_disk =
+        replica.condition == ReplicaCondition::kMissing || replica.condition == ReplicaCondition::kRolledBack;
+    if (!is_affected(*replica.location) || (is_on_wrong_disk && !is_permanent)) return false;
+    if (MayHoldUnknownSnapshots(volume, *replica.location, topology)) return true;
+    return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
+      return IsSnapshotHolder(snapshot, *replica.location) &&
+             std::ranges::none_of(copies, [&](const ReplicaCopies& other) {
+               return !is_affected(*other.location) && other.CanReplace(snapshot, replica, is_permanent);
+             });
+    });
   });
 }
 
@@ -227,22 +248,26 @@ bool NeedsOwnerForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& 
     }
     if (IsSnapshotPending(snapshot) || (has_source && lacks_copy)) return true;
   }
-  // Without an intact peer, an owner can neither repair nor complete a copy.
-  bool has_defect = false;
-  bool has_intact_replica = false;
-  for (const ReplicaAssessment& replica : health.replicas) {
-    const SnapshotReport report = topology.GetSnapshotReport(*replica.location);
-    const bool is_defective = report.has_damage || report.incomplete_count > 0;
-    has_defect |= is_defective && is_target(replica);
-    has_intact_replica |= !is_defective && replica.IsReachable();
-  }
-  return has_defect && has_intact_replica;
+  // Only a peer with other damage lets an owner repair a copy, and only an intact one complete it.
+  const auto can_improve = [&](const ReplicaAssessment& target) {
+    const SnapshotReport report = topology.GetSnapshotReport(*target.location);
+    if (!is_target(target) || (!report.has_damage && report.incomplete_count == 0)) return false;
+    return std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& peer) {
+      const SnapshotReport other = topology.GetSnapshotReport(*peer.location);
+      const bool has_other_damage = report.damage_digest != 0 && other.damage_digest != 0 &&
+                                    report.damage_digest != other.damage_digest;
+      return (peer.IsReachable() || peer.is_read_only) && other.incomplete_count == 0 &&
+             (!other.has_damage || has_other_damage);
+    });
+  };
+  return std::ranges::any_of(health.replicas, can_improve);
 }
 
 bool CanListReplica(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
                     const Topology& topology) {
-  return HasReadableCopies(volume, replica, topology) ||
-         topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kRolledBack;
+  const ReplicaCondition condition = topology.GetReplicaCondition(volume, replica);
+  return condition == ReplicaCondition::kAvailable || condition == ReplicaCondition::kRolledBack ||
+         topology.IsReplicaReadOnly(volume, replica);
 }
 
 bool IsReplicaGone(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
@@ -257,8 +282,8 @@ std::vector<SharedVolume> ListOutdatedCatalogs(const FleetSnapshot& fleet, uint6
   });
   std::vector<SharedVolume> volumes;
   for (const SharedVolume& volume : fleet.volumes) {
-    if ((has_reports || volume->has_catalog()) && fleet.topology.IsVerified(*volume) &&
-        IsCatalogOutdated(*volume, fleet.topology, unix_milliseconds))
+    if ((has_reports || volume->has_catalog() || !volume->unlisted_replica_ids().empty()) &&
+        fleet.topology.IsVerified(*volume) && IsCatalogOutdated(*volume, fleet.topology, unix_milliseconds))
       volumes.push_back(volume);
   }
   return volumes;

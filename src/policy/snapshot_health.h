@@ -19,16 +19,25 @@ std::vector<const pb::ReplicaLocation*> ListAvailableCopies(const pb::VolumeReco
 std::vector<pb::admin::Snapshot> DescribeSnapshots(const pb::VolumeRecord& volume, const Topology& topology);
 int CountDegradedSnapshots(const pb::VolumeRecord& volume, const Topology& topology);
 
-// True if `replica` may hold a snapshot of which the reliable replicas that are not retiring lack the
-// volume's count of copies. Only a server's listing proves a copy, and not the owner's word.
+// True if `replica` may hold a snapshot, or a sector of one, of which the reliable replicas that are not
+// retiring lack the volume's count of copies. Its data must then be kept. Only a server proves a copy, and
+// not the owner's word.
 bool IsNeededForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& health,
                           const Topology& topology, const pb::ReplicaLocation& replica);
+// The same, for what an owner could copy from it. An owner reads only the replicas of the layout.
+bool IsNeededForBackfill(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
+                         const pb::ReplicaLocation& replica);
+// True if `replica` holds a snapshot that an owner could not get, or not intact, from the rest of the layout.
+bool HoldsLastBackfillSource(const pb::VolumeRecord& volume, const Topology& topology,
+                             const pb::ReplicaLocation& replica);
+// Returns such a replica that has left the layout and can return to it now, or null.
+const pb::ReplicaLocation* FindKeptBackfillSource(const pb::VolumeRecord& volume, const Topology& topology);
 
-// True if the replicas that are `is_affected` hold a snapshot of which no other one has an intact, available
-// copy. With `needs_backfill_source`, that copy must be in the layout.
+// True if the replicas that are `is_affected` may hold a snapshot, or a sector of one, that no other one
+// provably has available. `is_permanent` tells their loss from a stop.
 bool HoldsLastSnapshotCopy(const pb::VolumeRecord& volume, const Topology& topology,
                            absl::FunctionRef<bool(const pb::ReplicaLocation&)> is_affected,
-                           bool needs_backfill_source = false);
+                           bool is_permanent = false);
 
 // True if an owner could now cut, backfill, repair or revert.
 bool NeedsOwnerForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& health,

@@ -109,9 +109,19 @@ SnapshotReport Topology::GetSnapshotReport(const pb::ReplicaLocation& replica) c
   if (position == summary.replica_ids().end()) return {};
   const auto get_value = [index = static_cast<int>(position - summary.replica_ids().begin())](
                              const auto& values) { return index < values.size() ? values[index] : 0; };
-  return {get_value(summary.digests()), get_value(summary.incomplete_counts()),
-          get_value(summary.allocated_mib()) * kMiB, get_value(summary.inherited_mib()) * kMiB,
-          std::ranges::count(summary.damaged_replica_ids(), short_id) > 0};
+  return {get_value(summary.digests()),
+          get_value(summary.incomplete_counts()),
+          get_value(summary.allocated_mib()) * kMiB,
+          get_value(summary.inherited_mib()) * kMiB,
+          std::ranges::count(summary.damaged_replica_ids(), short_id) > 0,
+          GetDamageSummary(replica).snapshot_digest(),
+          GetDamageSummary(replica).may_snapshot_damage_end()};
+}
+
+const pb::DamageSummary& Topology::GetDamageSummary(const pb::ReplicaLocation& replica) const {
+  const auto& summaries = GetDiskReport(replica).damage_summaries();
+  const auto summary = std::ranges::find(summaries, replica.replica_id(), &pb::DamageSummary::replica_id);
+  return summary == summaries.end() ? pb::DamageSummary::default_instance() : *summary;
 }
 
 void Topology::CountIncomingCopy(const pb::ReplicaLocation& replica, const pb::ReplicaLocation& source,

@@ -40,6 +40,8 @@ struct SnapshotReport {
   uint64_t allocated_bytes = 0;
   uint64_t inherited_bytes = 0;
   bool has_damage = false;
+  uint64_t damage_digest = 0;  // See DamageSummary, also for the next field.
+  bool may_damage_end = false;
 };
 
 // Whether a replica can be used, judged without the host. Says nothing about being in sync.
@@ -87,6 +89,8 @@ struct Topology {
   // clone.
   uint64_t GetCopiedBytes(const pb::ReplicaLocation& replica) const;
   SnapshotReport GetSnapshotReport(const pb::ReplicaLocation& replica) const;
+  const pb::DamageSummary& GetDamageSummary(
+      const pb::ReplicaLocation& replica) const;  // Empty without damage.
 
   // `sign` is 1 to add the load and -1 to remove it.
   void CountVolume(const pb::VolumeRecord& volume, int sign);

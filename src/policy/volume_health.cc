@@ -80,6 +80,20 @@ bool IsInSyncSetKnown(const pb::VolumeRecord& volume, const Topology& topology,
                                 : topology.IsHostUp(volume.owner_host());
 }
 
+// Damage is beyond repair only if each in-sync peer is known to have the same.
+bool AwaitsRepair(const ReplicaAssessment& replica, const VolumeHealth& health, const Topology& topology) {
+  const pb::ReplicaLocation& location = *replica.location;
+  const bool is_suspect =
+      ContainsId(topology.GetDiskReport(location).damaged_replica_ids(), location.replica_id());
+  const uint64_t digest = topology.GetDamageSummary(location).head_digest();
+  if (!is_suspect && digest == 0) return false;
+  if (is_suspect && !health.has_damage) return true;
+  return std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& peer) {
+    return &peer != &replica && peer.IsInSync() &&
+           (digest == 0 || topology.GetDamageSummary(*peer.location).head_digest() != digest);
+  });
+}
+
 Volume::State DeriveState(const VolumeHealth& health, const Attachment* status, int replica_count) {
   const auto& replicas = health.replicas;
   const auto in_sync_count = std::ranges::count_if(replicas, &ReplicaAssessment::IsInSync);
@@ -214,11 +228,8 @@ VolumeHealth AssessVolume(const pb::VolumeRecord& volume, const Topology& topolo
   health.is_settled = health.state == Volume::HEALTHY;
   if (health.is_settled && health.has_damage) health.state = Volume::DEGRADED;
   if (!GetSuspendedHost(volume).empty()) health.state = Volume::STALLED;
-  for (ReplicaAssessment& replica : health.replicas) {
-    replica.awaits_repair =
-        !health.has_damage && ContainsId(topology.GetDiskReport(*replica.location).damaged_replica_ids(),
-                                         replica.location->replica_id());
-  }
+  for (ReplicaAssessment& replica : health.replicas)
+    replica.awaits_repair = AwaitsRepair(replica, health, topology);
   return health;
 }
 

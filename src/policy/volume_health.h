@@ -21,9 +21,8 @@ struct ReplicaAssessment {
   const pb::AttachmentStatus::Replica* report = nullptr;  // Never null; empty if the owner has sent none.
   ReplicaCondition condition = ReplicaCondition::kAvailable;
   bool is_read_only = false;
-  bool is_path_lost = false;  // It works only until its server exits.
-  bool awaits_repair =
-      false;  // Its server reports damage, and none of the volume's is known to be beyond repair.
+  bool is_path_lost = false;     // It works only until its server exits.
+  bool awaits_repair = false;    // Its server reports damage that is not known to be beyond repair.
   bool is_disconnected = false;  // From its owner. Known only from a live status.
   pb::admin::Replica::State state = pb::admin::Replica::STALE;
 };

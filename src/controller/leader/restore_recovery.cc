@@ -117,8 +117,9 @@ absl::Status KeepLateReplicas(const ControllerContext& context, const FleetInven
   const auto keep = [&](pb::VolumeRecord& volume, Transaction&) {
     for (const LateReplica& replica : replicas) {
       if (replica.is_lost) KeepLostReplica(volume, replica.location);
-      if (!IsReplicaStored(volume, replica.location.replica_id()))
-        *volume.add_removed_stale_replicas() = replica.location;
+      if (IsReplicaStored(volume, replica.location.replica_id())) continue;
+      *volume.add_removed_stale_replicas() = replica.location;
+      SetIdPresent(*volume.mutable_unlisted_replica_ids(), replica.location.replica_id(), true);
     }
     SortLostReplicas(volume, inventory.CollectEvidence(volume));
     RaiseLayoutRevision(volume, GetUnixMilliseconds());

@@ -48,6 +48,14 @@ bool IsUnusedReplica(const pb::StoredReplica& stored) {
          GetHighestGeneration(stored) == 0;
 }
 
+// A clone has data from its creation on, and a restore of etcd may have lost its commit. A server
+// before 3.1.0 shows a clone only by its inherited data.
+bool MayBeLostClone(const pb::StoredReplica& stored, const pb::ReplicaLocation& replica,
+                    const Topology& topology) {
+  return topology.cluster.restore_id() != 0 && !stored.has_record() &&
+         (stored.is_clone() || topology.GetSnapshotReport(replica).inherited_bytes > 0);
+}
+
 // The stored list can be 30 minutes old.
 absl::Status CheckOrphansUnused(const ControllerContext& context, const std::string& server,
                                 const pb::admin::DeleteOrphansReply& orphans) {
@@ -87,8 +95,11 @@ std::vector<pb::OrphanedReplica> FindOrphanedReplicas(const FleetCache& cache,
 
 absl::StatusOr<bool> DiscardUnusedOrphan(const ControllerContext& context, const std::string& server,
                                          const pb::OrphanedReplica& orphan, const pb::StoredReplica& stored) {
-  if (!IsUnusedReplica(stored)) return false;
   const pb::Tombstone tombstone = MakeOrphanTombstone(server, orphan);
+  if (!IsUnusedReplica(stored) || context.cache.ReadIndex([&](const FleetIndex& index) {
+        return MayBeLostClone(stored, tombstone.replica(), index.topology());
+      }))
+    return false;
   if (!stored.has_record())
     SW_RETURN_IF_ERROR(CancelCreation(context, orphan.volume_name(), orphan.volume_id()));
   if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");

@@ -19,6 +19,7 @@
 #include "policy/ownership.h"
 #include "policy/restore_progress.h"
 #include "policy/snapshot_catalog.h"
+#include "policy/snapshot_copies.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -179,7 +180,11 @@ absl::StatusOr<pb::VolumeRecord> ChangeLayout(const ControllerContext& context, 
 }
 
 absl::Status DeleteVolume(const ControllerContext& context, const admin::DeleteVolumeRequest& request) {
-  return DeleteVolumeIf(context, request, CheckNoSnapshots);
+  return DeleteVolumeIf(context, request, [&](const pb::VolumeRecord& volume) {
+    SW_RETURN_IF_ERROR(CheckNoSnapshots(volume));
+    return context.cache.ReadIndex(
+        [&](const FleetIndex& index) { return CheckSnapshotsListed(volume, index.topology()); });
+  });
 }
 
 absl::Status DeleteVolumeAndSnapshots(const ControllerContext& context,

@@ -10,7 +10,7 @@ from functools import partial
 import nbd
 import pytest
 
-from case_helpers import get_released_executable, known_bug, run_disabled_test
+from case_helpers import get_released_executable
 from control_helpers import (list_check_codes, list_events, list_replica_servers, wait_for_control_plane,
                              wait_until_settled)
 from harness import BUILD_DIRECTORY, REPOSITORY_ROOT, CommandError, connect_nbd, wait_until
@@ -314,10 +314,3 @@ def test_nodes_of_an_earlier_release_are_named(start_cluster):
         wait_until(lambda: f"{old_node} runs a release without snapshots" in cluster.run(
             "snapshot", "create", "first", "vol0", check=False).stderr, f"{old_node} is named")
     assert cluster.run_json("snapshot", "list") == []
-
-
-@known_bug("no repair step returns a kept replica to the layout, from which an owner reads snapshots",
-           r"Value of: .* IsCatalogSettled\(\).* Actual: false .* removed_stale_replicas .*")
-def test_only_copy_outside_the_layout_is_backfilled():
-    test_name = "DISABLED_OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServerReturns"
-    run_disabled_test("policy_test", f"SnapshotControlScenario.{test_name}")

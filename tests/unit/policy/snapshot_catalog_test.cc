@@ -1,9 +1,11 @@
 #include "base/units.h"
 #include "policy/grants.h"
 #include "policy/layout_changes.h"
+#include "policy/maintenance.h"
 #include "policy/redundancy.h"
 #include "policy/repair_planner.h"
 #include "policy/replica_loss.h"
+#include "policy/snapshot_copies.h"
 #include "policy/snapshot_health.h"
 #include "tests/unit/policy/test_fleet.h"
 
@@ -221,6 +223,9 @@ TEST_F(SnapshotCatalogTest, CopyOutsideTheLayoutDoesNotReplaceTheLastSourceOfABa
   kept_replica = volume_.layout().replicas(2);
   kept_replica.set_replica_id(4);
   volume_.mutable_catalog()->mutable_snapshots(0)->add_holder_ids(4);
+  pb::SnapshotSummary& summary = *EditDisk(fleet_, 2).mutable_snapshots();
+  summary.add_replica_ids(4);
+  summary.add_digests(1);
   ASSERT_EQ(ListAvailableCopies(volume_, volume_.catalog().snapshots(0), fleet_.topology).size(), 2);
   volume_.mutable_layout()->mutable_replicas(1)->set_retiring(true);
   EXPECT_THAT(PlanStepKinds(), testing::Not(testing::Contains(RepairStep::Kind::kRemoveStale)));
@@ -352,6 +357,150 @@ TEST_F(SnapshotCatalogTest, RestoreTakesNoOrderFromAHostsLayout) {
   rebuilt.mutable_layout()->set_revert_snapshot_id(1);
   AdoptSnapshots(volume_, found, rebuilt, kTestTime);
   EXPECT_EQ(rebuilt.SerializeAsString(), volume_.SerializeAsString());
+}
+
+class SnapshotCopiesTest : public SnapshotCatalogTest {
+ protected:
+  bool IsReady() { return CountDegradedSnapshots(volume_, fleet_.topology) == 0; }
+
+  bool BlocksStop(ReplicaId replica_id) {
+    return DependsOnServers(volume_, AssessVolume(volume_, fleet_.topology), fleet_.topology,
+                            {GetServerName(replica_id - 1)});
+  }
+
+  bool BlocksLoss(ReplicaId replica_id) {
+    IdList replica_ids;
+    replica_ids.Add(replica_id);
+    return AssessReplicaLoss(volume_, AssessVolume(volume_, fleet_.topology), fleet_.topology, replica_ids) !=
+           LossRisk::kNone;
+  }
+
+  bool IsDeletable() {
+    return HasDeletableReplica(volume_, AssessVolume(volume_, fleet_.topology), fleet_.topology);
+  }
+
+  // Replica 1 has left the layout, which has the replicas 2 and 3.
+  void KeepFirstReplica() {
+    FinishHeadMove();
+    RemoveStaleReplica(volume_, 1, kTestTime);
+  }
+
+  pb::DamageSummary& ResetDamage(ReplicaId replica_id) {
+    pb::DiskReport& disk = EditDisk(fleet_, replica_id - 1);
+    disk.clear_damage_summaries();
+    disk.add_damage_summaries()->set_replica_id(replica_id);
+    return *disk.mutable_damage_summaries(0);
+  }
+
+  void DamageSnapshots(ReplicaId replica_id, uint64_t digest, bool may_end = false) {
+    EditDisk(fleet_, replica_id - 1).mutable_snapshots()->add_damaged_replica_ids(replica_id);
+    pb::DamageSummary& summary = ResetDamage(replica_id);
+    summary.set_snapshot_digest(digest);
+    summary.set_may_snapshot_damage_end(may_end);
+  }
+};
+
+TEST_F(SnapshotCopiesTest, ReplicaOutsideTheLayoutCountsOnlyWhileItsServerReportsTheCopy) {
+  AddSnapshot(1, {1, 2});
+  KeepFirstReplica();
+  EXPECT_TRUE(IsReady());
+  EditDisk(fleet_, 0).clear_snapshots();
+  EXPECT_FALSE(IsReady());
+  EXPECT_TRUE(BlocksStop(2));
+  EXPECT_TRUE(BlocksLoss(2));
+}
+
+TEST_F(SnapshotCopiesTest, LastCopyOnAnAbsentDiskIsKeptAndReturnsToTheLayout) {
+  AddSnapshot(1, {1});
+  KeepFirstReplica();
+  const DiskId disk_id = EditDisk(fleet_, 0).disk_id();
+  EditDisk(fleet_, 0).set_disk_id(disk_id + 1000);
+  EXPECT_FALSE(IsDeletable());
+  EXPECT_EQ(FindKeptBackfillSource(volume_, fleet_.topology), nullptr);
+  EditDisk(fleet_, 0).set_disk_id(disk_id);
+  ASSERT_EQ(FindKeptBackfillSource(volume_, fleet_.topology), &volume_.removed_stale_replicas(0));
+  ReturnKeptReplica(volume_, 1, kTestTime);
+  ReconcileCatalog();
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
+}
+
+TEST_F(SnapshotCopiesTest, RolledBackReplicaWithTheLastCopyIsKept) {
+  AddSnapshot(1, {1});
+  listings_[1].set_rolled_back(true);
+  EditDisk(fleet_, 0).add_rolled_back_replica_ids(1);
+  KeepFirstReplica();
+  EXPECT_THAT(ListAvailableCopies(volume_, volume_.catalog().snapshots(0), fleet_.topology),
+              testing::IsEmpty());
+  EXPECT_FALSE(IsDeletable());
+  EXPECT_TRUE(BlocksLoss(1));
+  ASSERT_TRUE(RemoveNamedSnapshot(volume_, "s1", kTestTime).ok());
+  EXPECT_TRUE(IsDeletable());
+}
+
+TEST_F(SnapshotCopiesTest, UnlistedReplicaIsKeptUntilItsSnapshotsAreAdopted) {
+  KeepFirstReplica();
+  volume_.add_unlisted_replica_ids(1);
+  EXPECT_FALSE(IsDeletable());
+  EXPECT_TRUE(BlocksLoss(1));
+  EXPECT_TRUE(absl::IsFailedPrecondition(CheckSnapshotsListed(volume_, fleet_.topology)));
+  EXPECT_EQ(ListOutdatedCatalogs(GetFleet(), kTestTime).size(), 1);
+  StoreCopy(1, DescribeCut(1));
+  ReconcileCatalog();
+  EXPECT_TRUE(FindSnapshotByName(volume_, "s1").ok());
+  EXPECT_TRUE(CheckSnapshotsListed(volume_, fleet_.topology).ok());
+  EXPECT_FALSE(IsDeletable());
+}
+
+TEST_F(SnapshotCopiesTest, UnverifiedVolumeMayHaveSnapshots) {
+  volume_.mutable_recovery();
+  EXPECT_TRUE(absl::IsFailedPrecondition(CheckSnapshotsListed(volume_, fleet_.topology)));
+}
+
+TEST_F(SnapshotCopiesTest, KeptReplicaRevivesNoDeletedSnapshot) {
+  AddSnapshot(1, {1});
+  KeepFirstReplica();
+  StoreCopy(1, DescribeCut(2));
+  ReconcileCatalog();
+  EXPECT_EQ(volume_.catalog().snapshots_size(), 1);
+  DeleteUnknownSnapshots(volume_, listings_[1], kTestTime);
+  EXPECT_THAT(volume_.layout().deleted_snapshot_ids(), ElementsAre(2));
+}
+
+TEST_F(SnapshotCopiesTest, DamagedCopyCountsOnlyIfEveryCopyHasTheSameDamage) {
+  AddSnapshot(1, {1, 2});
+  DamageSnapshots(1, 7);
+  EXPECT_FALSE(IsReady());
+  EXPECT_EQ(std::pair(BlocksStop(1), BlocksStop(2)), std::pair(false, true));
+  DamageSnapshots(2, 8);
+  EXPECT_EQ(std::pair(BlocksStop(1), BlocksStop(2)), std::pair(true, true));
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
+  DamageSnapshots(2, 7);
+  EXPECT_TRUE(IsReady());
+  EXPECT_EQ(std::pair(BlocksStop(1), BlocksStop(2)), std::pair(false, false));
+  EXPECT_THAT(PlanStepKinds(), testing::IsEmpty());
+}
+
+TEST_F(SnapshotCopiesTest, ReadErrorKeepsAReplacedReplica) {
+  AddSnapshot(1, {1, 2});
+  KeepFirstReplica();
+  StoreCopy(3, DescribeCut(1));
+  ReconcileCatalog();
+  for (const ReplicaId replica_id : {1, 2, 3}) DamageSnapshots(replica_id, 7);
+  EXPECT_TRUE(IsDeletable());
+  DamageSnapshots(1, 7, /*may_end=*/true);
+  EXPECT_FALSE(IsDeletable());
+}
+
+TEST_F(SnapshotCopiesTest, UnreadableSectorHidesNoFurtherDamageOfTheHead) {
+  const auto count_scrubs = [&] { return PlanScrubs(GetFleet(), {}, 0s, kTestTime + 3'600'000, {}).size(); };
+  volume_.mutable_unreadable()->set_total_bytes(kSectorSize);
+  for (const ReplicaId replica_id : {1, 2}) ResetDamage(replica_id).set_head_digest(7);
+  EditDisk(fleet_, 0).add_damaged_replica_ids(1);
+  EXPECT_FALSE(BlocksStop(2));
+  EXPECT_EQ(count_scrubs(), 0);
+  ResetDamage(1).set_head_digest(8);
+  EXPECT_TRUE(BlocksStop(2));
+  EXPECT_EQ(count_scrubs(), 1);
 }
 
 }  // namespace

@@ -183,8 +183,7 @@ TEST_F(SnapshotControlScenario, OnlyCopyOnAReplacedReplicaIsBackfilledWhenItsSer
   ExpectSnapshots();
 }
 
-// An open bug. No repair step returns a kept replica to the layout, from which an owner reads snapshots.
-TEST_F(SnapshotControlScenario, DISABLED_OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServerReturns) {
+TEST_F(SnapshotControlScenario, OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServerReturns) {
   EjectServer1();
   ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
   server1_.ClearFaults();
