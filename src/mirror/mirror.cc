@@ -334,8 +334,15 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
   void AdvanceResyncs() {
     for (Replica* replica : context_.replicas.Select()) {
       std::optional<Resync>& resync = resyncs_[replica->slot_index];
-      if (Resync::CanStart(context_, *replica) && membership_.FlagInconsistent(*replica))
+      const bool can_start = Resync::CanStart(context_, *replica);
+      if (const pb::OpenReply& reply = replica->open_state.reply(); can_start && reply.is_read_only()) {
+        // A resync needs a stored fence, and so another open. Until the disk works, backfills use this
+        // stream.
+        if (!replica->is_failing_writes() || reply.snapshots().copies().empty())
+          replica->link.Disconnect(absl::InternalError("the disk is read-only"));
+      } else if (can_start && membership_.FlagInconsistent(*replica)) {
         resync.emplace(context_, write_path_, membership_, *replica);
+      }
       if (resync && !resync->IsFinished()) resync->Advance();
     }
   }

@@ -106,12 +106,10 @@ void ReplicaLink::Connect() {
   request.set_cluster_id(GetClusterId());
   const ReplicaMask writable_mask = context_.replicas.GetMask(
       [](const Replica& peer) { return peer.IsReadable() && !peer.is_failing_writes(); });
-  // A retired replica gets no resync, but may hold the last copy of a snapshot.
-  const bool is_retired =
-      !replica_.IsRequired() && (context_.replicas.GetSurplusMask() & replica_.mask()) != 0;
-  request.set_accepts_read_only(
-      context_.clock.GetTime() - transition_time_ >= kReadOnlyOpenDelay &&
-      (!context_.attach.is_serving() || is_retired || (replica_.IsInSync() && writable_mask == 0)));
+  // A stale replica may hold the last copy of a snapshot.
+  request.set_accepts_read_only(context_.clock.GetTime() - transition_time_ >= kReadOnlyOpenDelay &&
+                                (!context_.attach.is_serving() || !replica_.IsRequired() ||
+                                 (replica_.IsInSync() && writable_mask == 0)));
   if (std::string grant = context_.environment.control_plane.GetSignedGrant(); !grant.empty()) {
     request.mutable_proof()->set_replica_id(replica_.id());
     request.mutable_proof()->set_signed_grant(std::move(grant));
