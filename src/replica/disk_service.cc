@@ -71,6 +71,7 @@ class DiskServiceImpl final : public DiskService {
     if (IsMounted()) {
       ReportMountedDisk(report);
       ReportIntegrity(*mounted_->store, report);
+      mounted_->damage.AddToReport(report);
       ReportTrend(report);
       if (auto summary = mounted_->replica_table.snapshots().SummarizeCopies())
         *report.mutable_snapshots() = *std::move(summary);
@@ -176,7 +177,13 @@ class DiskServiceImpl final : public DiskService {
 
   void CreateReplica(const pb::ReplicaRequest& request, StatusCallback callback) override {
     if (!IsMounted()) return FailUnmounted(std::move(callback));
-    mounted_->replica_table.CreateReplica(request, DeferCallback(std::move(callback)));
+    mounted_->replica_table.CreateReplica(
+        request, DeferCallback([this, request, callback = std::move(callback)](absl::Status status) mutable {
+          if (status.ok())
+            mounted_->damage.InheritDamage({request.parent_replica_id(), request.parent_snapshot_id()},
+                                           {request.replica_id()});
+          callback(std::move(status));
+        }));
   }
 
   void DeleteReplica(const pb::ReplicaRequest& request, StatusCallback callback) override {
@@ -224,6 +231,7 @@ class DiskServiceImpl final : public DiskService {
                                                                         : identity.bandwidth_bytes_per_second;
     mounted_.emplace(loop_, disk_, std::move(store), group_, generations_, options_.disk_index, bandwidth);
     SW_RETURN_IF_ERROR(mounted_->replica_table.LoadReplicas());
+    mounted_->damage.LoadStoredDamage();
     mounted_->prober.SetStateChangeHandler(options_.state_change_handler);
     copier_.emplace(loop_, *mounted_);
     mounted_->scheduler.limiter().PaceSnapshots(mounted_->store->GetSnapshotStore());

@@ -318,6 +318,11 @@ void LocalReplica::SetCopySource(ReplicaId source_id, StatusCallback callback) {
   StoreMetadata(std::move(callback));
 }
 
+void LocalReplica::SetDamagedRuns(const pb::RangeList& ranges, StatusCallback callback) {
+  *metadata_.mutable_damaged_runs() = ranges.runs();
+  StoreMetadata(std::move(callback));
+}
+
 void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback) {
   is_checked_ = true;
   metadata_.clear_may_lack_last_writes();

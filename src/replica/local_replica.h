@@ -91,6 +91,7 @@ class LocalReplica {
   absl::Status CheckUpdateCapacity() const;
   void SetLabel(const std::string& label, StatusCallback callback);
   void SetCopySource(ReplicaId source_id, StatusCallback callback);
+  void SetDamagedRuns(const pb::RangeList& ranges, StatusCallback callback);
   void StoreRecord(const pb::StoreRecordRequest& request, StatusCallback callback);
   void ClearIntent(const pb::ClearIntentRequest& request, StatusCallback callback);
 

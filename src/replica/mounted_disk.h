@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "replica/damage_tracker.h"
 #include "replica/disk_prober.h"
 #include "replica/fair_queue.h"
 #include "replica/load_reporter.h"
@@ -24,8 +25,15 @@ struct MountedDisk {
         scheduler(
             loop, disk, [this] { return store->HasWaitingWrite(); }, group, bandwidth),
         reporter(loop, disk, group, disk_index, store->GetProbeArea()),
-        admission(loop, group.config(), [this] { return scheduler.IsContended(); }) {
+        admission(loop, group.config(), [this] { return scheduler.IsContended(); }),
+        damage(loop, *store, replica_table, scheduler.limiter(),
+               [this](ReplicaId replica_id, ByteRange range) {
+                 if (!stream_keys.contains(replica_id)) return;
+                 suspect_ranges[replica_id].Add(range);
+                 latency_monitor.NotifySubscribers();
+               }) {
     store->SetDamageHandler([this] {
+      damage.AddStoreSuspects();
       suspect_ranges = store->GetSuspectRanges();
       latency_monitor.NotifySubscribers();
     });
@@ -40,6 +48,7 @@ struct MountedDisk {
   FairQueue scheduler;
   LoadReporter reporter;
   ResyncAdmission admission;
+  DamageTracker damage;
   std::map<ReplicaId, FairQueue::StreamKey> stream_keys;
   std::map<ReplicaId, RangeSet> suspect_ranges;  // Those that have not been sent to a host yet.
 

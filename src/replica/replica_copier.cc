@@ -92,6 +92,7 @@ void ReplicaCopier::StartRequest(Copy& copy, Frame request, const FairQueue::Sta
   const FrameHeader& header = request.header;
   const auto finish = [this, &copy, header, started](absl::StatusOr<Buffer> data) {
     disk_.scheduler.FinishRequest(started);
+    disk_.damage.RecordResult(header.IsWrite() ? copy.target_id : copy.source_id, header, data.status());
     if (!data.ok())
       return SplitAtDamage(copy, header.range(), data.status()) ? CopyNextRange(copy)
                                                                 : FinishCopy(copy, data.status());

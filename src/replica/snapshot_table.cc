@@ -5,6 +5,7 @@
 #include "fmt/format.h"
 #include "protocol/export_volume.h"
 #include "protocol/messages.h"
+#include "replica/damage_tracker.h"
 
 namespace sidewinder {
 namespace {
@@ -56,7 +57,7 @@ pb::SnapshotList SnapshotTable::ListCopies(ReplicaId replica_id,
 
 pb::SnapshotList SnapshotTable::ListCopies(ReplicaId replica_id) const {
   if (snapshots_.ListSnapshots(replica_id).empty()) return {};
-  const std::map<SnapshotKey, RangeSet> damage = snapshots_.GetSuspectSnapshotRanges();
+  const std::map<SnapshotKey, RangeSet> damage = ListDamage();
   pb::SnapshotList list = ListCopies(replica_id, damage);
   const auto first = damage.lower_bound({replica_id, 0});
   const uint64_t damaged_count = std::distance(first, damage.upper_bound({replica_id, UINT64_MAX}));
@@ -73,6 +74,12 @@ pb::SnapshotList SnapshotTable::ListCopies(ReplicaId replica_id) const {
   return list;
 }
 
+std::map<SnapshotKey, RangeSet> SnapshotTable::ListDamage() const {
+  std::map<SnapshotKey, RangeSet> damage = snapshots_.GetSuspectSnapshotRanges();
+  damage_tracker_->AddSnapshotDamage(damage);
+  return damage;
+}
+
 std::optional<pb::SnapshotCopy> SnapshotTable::FindCopy(SnapshotKey key) const {
   const pb::SnapshotList list = ListCopies(key.replica_id, {});
   const pb::SnapshotCopy* copy = FindSnapshotCopy(list, key.snapshot_id);
@@ -87,7 +94,7 @@ std::optional<pb::SnapshotSummary> SnapshotTable::SummarizeCopies() const {
   summary.set_snapshot_count(usage.snapshot_count);
   summary.set_deleted_layer_count(usage.deleted_layer_count);
   summary.set_merge_count(usage.merge_count);
-  const std::map<SnapshotKey, RangeSet> damage = snapshots_.GetSuspectSnapshotRanges();
+  const std::map<SnapshotKey, RangeSet> damage = ListDamage();
   for (const ReplicaId replica_id : store_.ListReplicas()) {
     const pb::SnapshotList list = ListCopies(replica_id, damage);
     const uint64_t inherited_bytes = snapshots_.GetInheritedBytes(replica_id);
@@ -194,8 +201,13 @@ void SnapshotTable::ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequ
             absl::ResourceExhaustedError(fmt::format("the replica already has {} snapshots", kMaxCopyCount)));
       }
       if (!FindCopy(key)) failed_deletion_keys_.erase(key);
-      return snapshots_.CreateFillingSnapshot(replica_id, MakeSnapshotLabel(request.description()),
-                                              request.base_snapshot_id(), std::move(callback));
+      return snapshots_.CreateFillingSnapshot(
+          replica_id, MakeSnapshotLabel(request.description()), request.base_snapshot_id(),
+          [this, key, base_id = request.base_snapshot_id(),
+           callback = std::move(callback)](absl::Status status) mutable {
+            if (base_id != 0) damage_tracker_->InheritDamage({key.replica_id, base_id}, key);
+            callback(std::move(status));
+          });
     case pb::SetSnapshotRequest::STORE_FILL_OFFSET:
       return snapshots_.StoreFillOffset(key, request.fill_offset(), std::move(callback));
     default:

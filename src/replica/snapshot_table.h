@@ -11,11 +11,16 @@
 
 namespace sidewinder {
 
+class DamageTracker;
+
 // The snapshots of one store, in the terms of the data protocol and of the controller's calls. The caller
 // checks that the requester may access the replica. A callback may run inside the call.
 class SnapshotTable {
  public:
   explicit SnapshotTable(Store& store) : store_(store), snapshots_(store.GetSnapshotStore()) {}
+
+  // Must precede every other call.
+  void SetDamageTracker(DamageTracker& tracker) { damage_tracker_ = &tracker; }
 
   // Omits the copies that are being deleted. One whose deletion has failed counts as sealed.
   pb::SnapshotList ListCopies(ReplicaId replica_id) const;
@@ -47,11 +52,13 @@ class SnapshotTable {
 
  private:
   pb::SnapshotList ListCopies(ReplicaId replica_id, const std::map<SnapshotKey, RangeSet>& damage) const;
+  std::map<SnapshotKey, RangeSet> ListDamage() const;
   absl::Status CheckUsage(uint64_t max_percent) const;
   std::optional<pb::SnapshotCopy> FindCopy(SnapshotKey key) const;
 
   Store& store_;
   SnapshotStore& snapshots_;
+  DamageTracker* damage_tracker_ = nullptr;
   std::multiset<SnapshotKey> deleted_keys_;     // With a deletion outstanding.
   std::set<SnapshotKey> failed_deletion_keys_;  // The store may still delete these at any time.
   mutable uint64_t damage_list_count_ = 0;

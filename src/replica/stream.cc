@@ -82,14 +82,16 @@ bool Stream::TrackWriteBack(const FrameHeader& request) {
 
 void Stream::StartDiskRequest(Frame request, const FairQueue::StartedRequest& started) {
   const bool is_write_back = !request.header.IsSnapshotAccess() && TrackWriteBack(request.header);
-  auto finish = [&disk = disk_, self = self_, header = request.header, started,
-                 is_write_back](absl::StatusOr<Buffer> data) {
+  auto finish = [&disk = disk_, self = self_, header = request.header, started, is_write_back,
+                 replica_id = replica_.id()](absl::StatusOr<Buffer> data) {
+    disk.damage.RecordResult(replica_id, header, data.status());
     if (data.ok()) CountRequest(disk, header, is_write_back);
     FrameHeader reply = header;
     SetTimeAccount(reply, disk.scheduler.GetTimeAccount(started));
     if (Stream* stream = *self) stream->AnswerDiskRequest(reply, std::move(data));
     disk.scheduler.FinishRequest(started);
   };
+  disk_.damage.RecordRequest(replica_.id(), request.header);
   StartStoreOperation(*disk_.store, replica_, std::move(request), std::move(finish));
 }
 

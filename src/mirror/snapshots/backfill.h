@@ -18,6 +18,7 @@ class Backfill {
   std::optional<absl::Status> Advance();
   // True if a later attempt will start further ahead.
   bool HasStoredProgress() const { return stored_offset_ > plan_.fill_offset.value_or(0); }
+  bool accepts_read_errors() const { return accepts_read_errors_; }
 
  private:
   void AdvanceSteps(Replica& target);

@@ -10,8 +10,8 @@ constexpr Duration kMaxBackfillRetryDelay = 5s;
 constexpr Duration kDeletionRetryDelay = 1s;
 // After this many bases that did not reach both replicas, a backfill starts from zeroes.
 constexpr int kMaxBaseCount = 3;
-// Read errors count as permanent this long after the first one, however many sectors and snapshots have
-// them.
+// Once one read error has lasted this long, the missing copies store all read errors as damage. Their servers
+// report that, so the source stays, and repairs them if its errors end.
 constexpr Duration kReadErrorTimeout = 60s;
 
 }  // namespace
@@ -26,7 +26,10 @@ void Backfiller::Advance() {
   if (backfill_) {
     const std::optional<absl::Status> result = backfill_->Advance();
     if (!result) return;
-    if (result->ok() || backfill_->HasStoredProgress()) failure_count_ = base_count_ = 0;
+    if (result->ok() || backfill_->HasStoredProgress()) {
+      failure_count_ = base_count_ = 0;
+      if (!backfill_->accepts_read_errors()) first_read_error_time_.reset();  // That error has ended.
+    }
     backfill_.reset();
     RecordResult(*result);
   }

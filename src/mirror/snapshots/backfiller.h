@@ -36,7 +36,7 @@ class Backfiller {
   bool is_cutting_base_ = false;
   int failure_count_ = 0;                               // Since the last progress of a backfill.
   int base_count_ = 0;                                  // The bases cut since then.
-  std::optional<MonotonicTime> first_read_error_time_;  // Since no copy was missing.
+  std::optional<MonotonicTime> first_read_error_time_;  // Of the error that blocks the backfills.
   MonotonicTime retry_time_;
   absl::Status error_;
   CallbackScope scope_;
