@@ -370,6 +370,17 @@ void ReadPath::HandleReply(const Attempt& attempt, Frame reply) {
   if (read.outstanding_mask == 0) unsent_read_ids_.insert(attempt.read_id);
 }
 
+ReplicaMask ReadPath::GetOptionalMask(const PendingRead& read, ByteRange range) const {
+  if (!context_.attach.is_serving_guests() || context_.divergence.HasMismatchIn(range) ||
+      context_.divergence.HasUnsettledRanges())
+    return 0;
+  return context_.replicas.GetMask([&](const Replica& replica) {
+    const bool is_unreadable = replica.damage.damaged_ranges().GetRuns(range) == std::vector{range};
+    const bool may_differ = ((read.failed_mask | read.excluded_mask) & replica.mask()) != 0;
+    return replica.IsInSync() && !replica.MayLackChecksums() && (is_unreadable || !may_differ);
+  });
+}
+
 void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data) {
   const ByteRange range = read.header.range();
   const WriteCapture* capture = attempt.capture.get();
@@ -389,10 +400,10 @@ void ReadPath::AcceptData(const Attempt& attempt, PendingRead& read, Buffer data
   for (uint64_t offset = AlignDown(range.offset, kMaxDataLength); offset < range.end();
        offset += kMaxDataLength) {
     for (const ByteRange run : write_back_ranges.GetRuns({offset, kMaxDataLength})) {
-      write_path_.Submit(
-          run, capture->SliceContent(read.data, run, attempt.allocated_ranges),
-          is_repair ? context_.clock.GetTime() : read.arrival_time, [](const absl::Status&) {},
-          is_repair ? WriteOrigin::kRepair : WriteOrigin::kWriteBack);
+      write_path_.SubmitRewrite(run, capture->SliceContent(read.data, run, attempt.allocated_ranges),
+                                is_repair ? context_.clock.GetTime() : read.arrival_time,
+                                is_repair ? WriteOrigin::kRepair : WriteOrigin::kWriteBack,
+                                attempt.is_unreconciled ? 0 : GetOptionalMask(read, run));
     }
   }
   // Later reads must capture even a repair. It may replace the version of a replica that an attach has not

@@ -106,6 +106,8 @@ class ReadPath {
   void SendWithAllocationQuery(const FrameHeader& header, Attempt attempt);
   void FinishAttempt(const Attempt& attempt, Frame reply);
   void HandleReply(const Attempt& attempt, Frame reply);
+  // Returns the replicas that cannot return other data than `read` has got for `range`.
+  ReplicaMask GetOptionalMask(const PendingRead& read, ByteRange range) const;
   // Sets read.data if `data` is usable, and writes it back if the attempt requires that.
   void AcceptData(const Attempt& attempt, PendingRead& read, Buffer data);
   void HoldReply(const Attempt& attempt, PendingRead& read, Buffer data);

@@ -69,6 +69,15 @@ void WritePath::Submit(ByteRange range, Buffer data, MonotonicTime arrival_time,
   context_.clock.WakeUnlessAnswered(context_.clock.GetTime() + ReplicaLink::kOverdueAge);
 }
 
+void WritePath::SubmitRewrite(ByteRange range, Buffer data, MonotonicTime arrival_time, WriteOrigin origin,
+                              ReplicaMask optional_mask) {
+  // The data may stem from a pending write, which can still fail.
+  for (const PendingWrite* earlier : FindOverlappingWrites(range)) optional_mask &= earlier->optional_mask;
+  Submit(
+      range, std::move(data), arrival_time, [](const absl::Status&) {}, origin);
+  pending_writes_.Find(context_.writes.last_sequence())->optional_mask = optional_mask;
+}
+
 void WritePath::SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time,
                             StatusCallback callback) {
   if (held_writes_.empty() && !pacer_.MustHold(MakeWriteHeader(range, data, 0), arrival_time, held_bytes_,
@@ -241,7 +250,11 @@ void WritePath::HandleReply(Replica& replica, const FrameHeader& request, const 
 
   PendingWrite& write = *match;
   write.unanswered_mask &= ~replica.mask();
-  if (!IsSuccessful(reply)) {
+  if (reply.header.status == FrameStatus::kNoSpace && IsRefusal(GetReplyStatus(reply)) &&
+      (write.optional_mask & replica.mask()) != 0 && !write.is_reordered) {
+    CountRareBranch("mirror.rewrite_skipped");
+    replica.damage.RecordSkippedRepair(write.range, context_.clock.GetTime());
+  } else if (!IsSuccessful(reply)) {
     replica.RecordWriteFailure();
     write.failed_mask |= replica.mask();
     write.error = GetReplyStatus(reply);

@@ -34,6 +34,7 @@ struct PendingWrite {
   ReplicaMask failed_mask = 0;
   // Recipients that have not refused it. Never empty for a write that was resent or replaces a repair.
   ReplicaMask unrefused_mask = 0;
+  ReplicaMask optional_mask = 0;  // See SubmitRewrite.
   bool is_reordered = false;  // A replica has got it and an overlapping write out of order, through a retry.
   absl::Status error;
   StatusCallback callback;
@@ -55,6 +56,10 @@ class WritePath {
   // damaged. No pending write may overlap those.
   void Submit(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback,
               WriteOrigin origin = WriteOrigin::kGuest, bool is_unreadable = false);
+  // As Submit, for data that each replica of `optional_mask` has already, or cannot read. Above a snapshot it
+  // needs space, and such a replica stays in sync if it refuses the write for lack of that.
+  void SubmitRewrite(ByteRange range, Buffer data, MonotonicTime arrival_time, WriteOrigin origin,
+                     ReplicaMask optional_mask);
   // As Submit, but first holds the write, in order, while WritePacer says so.
   void SubmitPaced(ByteRange range, Buffer data, MonotonicTime arrival_time, StatusCallback callback);
   // Submits every write that SubmitPaced holds.

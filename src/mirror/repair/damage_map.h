@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "base/range_set.h"
+#include "base/time.h"
 #include "protocol/frame.h"
 
 namespace sidewinder {
@@ -12,6 +15,12 @@ class DamageMap {
   // Returns true if the map may have changed.
   bool RecordReply(const FrameHeader& request, const Frame& reply);
 
+  // Notes that the disk had no space for a rewrite of `range`.
+  void RecordSkippedRepair(ByteRange range, MonotonicTime current_time) {
+    if (damaged_ranges_.Overlaps(range)) skipped_repair_time_ = current_time;
+  }
+  std::optional<MonotonicTime> skipped_repair_time() const { return skipped_repair_time_; }
+
   // Returns the damaged sectors that were overwritten since the last call.
   RangeSet TakeRepairedRanges() { return std::exchange(repaired_ranges_, {}); }
   const RangeSet& damaged_ranges() const { return damaged_ranges_; }
@@ -22,6 +31,7 @@ class DamageMap {
   RangeSet damaged_ranges_;
   RangeSet temporary_ranges_;
   RangeSet repaired_ranges_;
+  std::optional<MonotonicTime> skipped_repair_time_;
 };
 
 // Requires that `reply` has the status kDamaged.

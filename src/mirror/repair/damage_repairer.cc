@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxBatchRepairCount = 16;
 constexpr Duration kBatchInterval = 50ms;
 constexpr Duration kFailedRepairDelay = 1s;
+constexpr Duration kFullDiskRepairDelay = 5s;
 constexpr Duration kUnreadableRetryInterval = 5s;
 constexpr Duration kMinEventInterval = 10s;
 
@@ -33,7 +34,9 @@ void DamageRepairer::Advance() {
 
 bool DamageRepairer::IsIdle() const {
   const auto needs_repair = [this](const Replica& replica) {
-    return !FindRepairableRanges(replica).IsEmpty();
+    const std::optional<MonotonicTime> time = replica.damage.skipped_repair_time();
+    const bool lacks_space = time && context_.clock.GetTime() < *time + kFullDiskRepairDelay;
+    return !lacks_space && !FindRepairableRanges(replica).IsEmpty();
   };
   return outstanding_count_ == 0 && context_.replicas.GetMask(needs_repair) == 0;
 }
@@ -48,6 +51,9 @@ RangeSet DamageRepairer::FindRepairableRanges(const Replica& replica) const {
 void DamageRepairer::StartRepairs(const Replica& replica) {
   const std::vector<ByteRange> runs = FindRepairableRanges(replica).GetRuns();
   if (runs.empty() || !context_.clock.CheckDeadline(next_repair_time_)) return;
+  if (const auto time = replica.damage.skipped_repair_time();
+      time && !context_.clock.CheckDeadline(*time + kFullDiskRepairDelay))
+    return;
   next_repair_time_ = context_.clock.GetTime() + kBatchInterval;
   std::vector<ByteRange> batch;
   for (const ByteRange run : runs) {

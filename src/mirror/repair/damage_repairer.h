@@ -15,7 +15,7 @@ class DamageRepairer {
       : context_(context), write_path_(write_path), read_path_(read_path) {}
 
   void Advance();
-  // True if no repair runs, and all known damage of the in-sync replicas is beyond repair.
+  // True if no repair runs, and all known damage of the in-sync replicas is beyond repair or awaits space.
   bool IsIdle() const;
 
  private:
