@@ -617,6 +617,164 @@ TEST_F(ManagedSnapshotScenario, LastCopyLeavesReadOnlyDisk) {
   tracker.CheckCopies();
 }
 
+// The volume shares kBlock with its snapshot, and the first sector of that is damaged on server0.
+class SharedDamageScenario : public SnapshotScenario {
+ protected:
+  explicit SharedDamageScenario(const WorldConfig& config = {.server_count = 3}) : SnapshotScenario(config) {
+    WriteMebibytes(0, 1);
+    snapshot_id_ = CreateSnapshot();
+    world_.corruption().SetCorruptDisk(MakeDiskSubject("server0", 0));
+    DamageSnapshot(server0_, snapshot_id_, 0);
+    world_.RunFor(2s);
+  }
+
+  static bool ReportsSnapshotDamage(const SimulatedServer& server) {
+    return !GetDiskReport(server).snapshots().damaged_replica_ids().empty();
+  }
+
+  void ReadFromServer0(VolumeId volume_id = kVolumeId) {
+    server1_.SetFault(FreezeFault{OperationFilter::kReads});
+    const Request read = world_.guest(volume_id).SubmitRequest(*world_.FindOwner(volume_id),
+                                                               GuestRequest::Kind::kRead, kBlock);
+    world_.RunFor(200ms);
+    server1_.ClearFaults();
+    FinishRequest(read);
+  }
+
+  void ExpectIntactSnapshot() {
+    world_.RunFor(30s);
+    ExpectCompleteCopies();
+    for (const SimulatedServer& server : world_.servers()) EXPECT_FALSE(ReportsSnapshotDamage(server));
+    EXPECT_EQ(ScrubSnapshots().damaged_bytes(), 0);
+  }
+
+  SnapshotId snapshot_id_ = 0;
+};
+
+TEST_F(SharedDamageScenario, GuestReadRepairsTheSnapshot) {
+  server1_.Crash();  // Empties its cache.
+  server1_.Start();
+  WaitUntilSettled();
+  ReadFromServer0();
+  ExpectIntactSnapshot();
+}
+
+TEST_F(SharedDamageScenario, ReadOfACloneRepairsItsSource) {
+  CreateClone(2, snapshot_id_, GetLayout().size_bytes());
+  server1_.Crash();
+  server1_.Start();
+  ASSERT_TRUE(world_.WaitUntil([&] { return world_.IsSettled(2); }));
+  ReadFromServer0(2);
+  ExpectIntactSnapshot();
+}
+
+TEST_F(SharedDamageScenario, KnownDamageSurvivesAnOverwriteAndARestart) {
+  server1_.Crash();
+  Write({8 * kMiB, kBlockSize});
+  ASSERT_FALSE(KeepsWaiting(StartRead(), 5s));
+  Write();
+  world_.RunFor(1s);
+  server0_.LosePower();
+  server0_.Start();
+  world_.RunFor(10s);
+  EXPECT_TRUE(ReportsSnapshotDamage(server0_));
+  server1_.Start();
+  ExpectIntactSnapshot();
+}
+
+TEST_F(SharedDamageScenario, CopyReportsTheSectorThatItInheritsAsUnreadable) {
+  SimulatedServer& server2 = world_.servers()[2];
+  world_.SetBlocked(host0_, server1_, true);
+  Write({8 * kMiB, kBlockSize});
+  world_.controller().MoveReplica(kVolumeId, GetLayout().replicas(1).replica_id());
+  ASSERT_TRUE(world_.WaitUntil([&] {
+    const pb::ListReplicasReply listing = server2.ListReplicas();
+    return !listing.replicas().empty() &&
+           std::ranges::any_of(listing.replicas(0).snapshots(), IsCompleteCopy);
+  }));
+  Write();
+  world_.RunFor(10s);
+  EXPECT_TRUE(ReportsSnapshotDamage(server2));
+}
+
+class FullDiskDamageScenario : public SharedDamageScenario {
+ protected:
+  FullDiskDamageScenario() : SharedDamageScenario({.medium = {.size = 64 * kMiB, .garbage_offset = kMiB}}) {}
+};
+
+TEST_F(FullDiskDamageScenario, RepairEjectsNoReplicaForLackOfSpace) {
+  server1_.Crash();
+  server1_.Start();
+  WaitUntilSettled();
+  const size_t ejection_count = ListEjections().size();
+  server1_.FillDisk(0);
+  ASSERT_TRUE(world_.WaitUntil(
+      [&] { return GetDiskReport(server1_).allocated_bytes() == GetDiskReport(server1_).capacity_bytes(); }));
+  world_.FindOwner(kVolumeId)->product().Scrub([](const auto&) {});
+  world_.RunFor(30s);
+  EXPECT_GT(GetStatus().mirror_counters().repaired_bytes(), 0);
+  EXPECT_EQ(ListEjections().size(), ejection_count);
+  Read();
+  server1_.ClearFaults();
+  ExpectEqualReplicas();
+}
+
+class TwoServerSnapshotScenario : public SnapshotScenario {
+ protected:
+  TwoServerSnapshotScenario() : SnapshotScenario({.server_count = 2}) {}
+
+  // Only server0 has it, and server1 is about to rejoin.
+  SnapshotId CreateSingleCopy() {
+    EjectServer1();
+    WriteMebibytes(0, 16);
+    const SnapshotId snapshot_id = CreateSnapshot(1);
+    FinishRequest(StartRequest(GuestRequest::Kind::kWriteZeroes, {0, 16 * kMiB}));
+    world_.RunFor(60s);  // For a checkpoint.
+    return snapshot_id;
+  }
+};
+
+TEST_F(TwoServerSnapshotScenario, StaleReplicaOnAReadOnlyDiskSendsItsSnapshotAndRejoinsLater) {
+  const SnapshotId snapshot_id = CreateSingleCopy();
+  server1_.ClearFaults();
+  WaitUntilSettled();
+  server0_.SetFault(ReadOnlyFault{});
+  Write();
+  ASSERT_EQ(tracker_.ListHolders(snapshot_id).size(), 1);
+  EXPECT_TRUE(world_.WaitUntil([&] { return tracker_.ListHolders(snapshot_id).size() == 2; }));
+  server0_.ClearFaults();
+  ExpectCompleteCopies();
+  ExpectEqualReplicas();
+}
+
+// The parameter selects one error that outlasts kReadErrorTimeout, instead of two that do so only together.
+class BackfillReadErrorScenario : public TwoServerSnapshotScenario,
+                                  public testing::WithParamInterface<bool> {};
+
+TEST_P(BackfillReadErrorScenario, NewCopyGetsTheSectorsOnceTheErrorHasEnded) {
+  CreateSingleCopy();
+  world_.corruption().SetCorruptDisk(MakeDiskSubject("server0", 0));
+  server0_.Crash();  // Empties its cache.
+  server0_.Start();
+  const uint64_t start_offset = ChooseLayout(world_.config().medium.size).GetExtentOffset(0);
+  const auto fail_reads = [&](uint64_t offset, Duration duration) {
+    server0_.defects(0).Clear();
+    server0_.defects(0).AddBadRange({start_offset + offset, 64 * kKiB}, OperationFilter::kReads);
+    world_.RunFor(duration);
+  };
+  server1_.ClearFaults();
+  fail_reads(4 * kMiB, GetParam() ? 100s : 40s);
+  ASSERT_EQ(GetStatus().snapshot_error().empty(), GetParam());
+  if (!GetParam()) fail_reads(12 * kMiB, 40s);
+  EXPECT_EQ(GetDiskReport(server1_).snapshots().damaged_replica_ids().empty(), !GetParam());
+  server0_.defects(0).Clear();
+  world_.RunFor(30s);
+  ExpectCompleteCopies();
+  EXPECT_EQ(ScrubSnapshots().damaged_bytes(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Durations, BackfillReadErrorScenario, testing::Bool());
+
 class ManyVolumeSnapshotScenario : public SnapshotScenario {
  protected:
   ManyVolumeSnapshotScenario()
