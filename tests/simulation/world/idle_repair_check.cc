@@ -14,7 +14,8 @@ std::set<SnapshotId> ListIntactSnapshots(World& world, const pb::ReplicaLocation
   const pb::ListReplicasReply listing = world.FindServer(replica.server()).ListReplicas();
   for (const pb::StoredReplica& stored : listing.replicas()) {
     for (const pb::SnapshotCopy& copy : stored.snapshots()) {
-      if (stored.replica_id() == replica.replica_id() && IsCompleteCopy(copy) && !copy.has_damage())
+      const bool has_damage = copy.has_damage() && world.corruption().HasCorruptDisk();
+      if (stored.replica_id() == replica.replica_id() && IsCompleteCopy(copy) && !has_damage)
         snapshot_ids.insert(copy.description().snapshot_id());
     }
   }
@@ -57,11 +58,9 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
     return owner == nullptr ? std::string() : owner->product().GetStatus().snapshot_error();
   };
   const auto is_kept_for_snapshot = [&] {
-    // A backfill fails while the failed disk may have a sector that no other copy can read.
-    const bool awaits_sector = world.corruption().HasCorruptDisk() && !get_snapshot_error().empty();
     return !IsInSync(volume.membership(), replica.replica_id()) &&
            volume.membership().in_sync_replica_ids_size() == GetReplicaCount(volume.layout()) &&
-           (awaits_sector || MayHoldLastSnapshotCopy(world, volume, replica));
+           MayHoldLastSnapshotCopy(world, volume, replica);
   };
   if (!world.WaitUntil(is_repaired, world.config().control.rebuild_delay + 180s) && !is_kept_for_snapshot())
     world.ReportViolation("not healed: an idle volume stays on a failed disk: " +

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/coverage.h"
 #include "base/status_macros.h"
 #include "controller/operations/revert_operations.h"
 #include "controller/operations/snapshot_operations.h"
@@ -32,12 +33,42 @@ void ManagedSnapshotTracker::SendRequest(uint64_t request_id,
         reply->mutable_description()->set_snapshot_id(snapshot.snapshot_id());
         return absl::OkStatus();
       },
-      [reply, callback = std::make_shared<decltype(callback)>(std::move(callback))] { (*callback)(*reply); });
+      [reply, record_holders = scope_.Bind([this] { RecordHolders(); }),
+       callback = std::make_shared<decltype(callback)>(std::move(callback))]() mutable {
+        record_holders();
+        (*callback)(*reply);
+      });
+}
+
+bool ManagedSnapshotTracker::IsForfeited(ReplicaId replica_id) const {
+  return world_.WasEverDamaged(replica_id) || lost_replica_ids_.contains(replica_id);
+}
+
+void ManagedSnapshotTracker::RecordHolders() {
+  const pb::VolumeRecord& volume = world_.GetVolumeRecord(volume_id_);
+  lost_replica_ids_.insert(volume.layout().lost_replica_ids().begin(),
+                           volume.layout().lost_replica_ids().end());
+  std::map<SnapshotId, std::set<ReplicaId>> current_ids;
+  for (const SimulatedServer& server : world_.servers()) {
+    for (const pb::ListReplicasReply listing = server.ListReplicas();
+         const auto& stored : listing.replicas()) {
+      for (const pb::SnapshotCopy& copy : stored.snapshots()) {
+        if (stored.volume_id() == volume_id_ && IsCompleteCopy(copy))
+          current_ids[copy.description().snapshot_id()].insert(stored.replica_id());
+      }
+    }
+  }
+  const auto is_forfeited = std::bind_front(&ManagedSnapshotTracker::IsForfeited, this);
+  for (const auto& [snapshot_id, replica_ids] : current_ids) {
+    holder_ids_[snapshot_id].insert(replica_ids.begin(), replica_ids.end());
+    if (!std::ranges::all_of(replica_ids, is_forfeited))
+      std::erase_if(holder_ids_[snapshot_id], is_forfeited);
+  }
 }
 
 void ManagedSnapshotTracker::RepeatDeletions() {
   const pb::VolumeRecord volume = world_.GetVolumeRecord(volume_id_);
-  has_lost_replica_ |= !volume.layout().lost_replica_ids().empty();
+  RecordHolders();
   const std::vector<SnapshotId> kept_ids = ListSnapshots();
   for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
     const bool is_being_created = std::ranges::any_of(requests_, [&](const Request& request) {
@@ -57,13 +88,16 @@ void ManagedSnapshotTracker::RepeatDeletions() {
 }
 
 void ManagedSnapshotTracker::CheckDurability() {
-  if (has_lost_replica_ || world_.WasAnyReplicaDamaged()) return;
+  RecordHolders();
   for (const SnapshotId snapshot_id : ListSnapshots()) {
+    if (std::ranges::any_of(holder_ids_[snapshot_id], [this](ReplicaId id) { return IsForfeited(id); }))
+      continue;
+    CountRareBranch("world.snapshot_durability_checked");
     const auto is_recorded = [&] {
       return std::ranges::count(world_.GetVolumeRecord(volume_id_).catalog().snapshots(), snapshot_id,
                                 &pb::SnapshotRecord::snapshot_id) > 0;
     };
-    if (ListHolders(snapshot_id).empty() || !world_.WaitUntil(is_recorded)) {
+    if (!world_.WaitUntil([&] { return is_recorded() && !ListHolders(snapshot_id).empty(); })) {
       world_.ReportViolation(fmt::format("snapshot lost: vol{} has no copy or no record of snapshot_id={}",
                                          volume_id_, snapshot_id));
     }

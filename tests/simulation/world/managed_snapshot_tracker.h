@@ -13,7 +13,7 @@ class ManagedSnapshotTracker final : public SnapshotTracker {
 
   // Deletes each recorded snapshot whose creation has failed, or that a restore of etcd has brought back.
   void RepeatDeletions() override;
-  // Also, no snapshot may disappear in a run that destroys or gives up no disk.
+  // A snapshot may disappear only if a replica with one of its last copies was destroyed or given up.
   void CheckDurability() override;
 
  private:
@@ -21,8 +21,14 @@ class ManagedSnapshotTracker final : public SnapshotTracker {
   absl::Status RunRevert(SnapshotId snapshot_id, absl::FunctionRef<void()> inject_fault) override;
   pb::admin::SnapshotRequest MakeRequest(const std::string& snapshot_name);
 
+  void RecordHolders();
+  bool IsForfeited(ReplicaId replica_id) const;
+
   std::weak_ptr<const void> last_call_;
-  bool has_lost_replica_ = false;
+  std::set<ReplicaId> lost_replica_ids_;
+  // The replicas that have held each snapshot, without those that were forfeited while another one held it.
+  std::map<SnapshotId, std::set<ReplicaId>> holder_ids_;
+  CallbackScope scope_;
 };
 
 }  // namespace sidewinder

@@ -71,7 +71,6 @@ class World {
   // The replicas that the disk has held may lack acknowledged writes from now on.
   void RecordDamagedDisk(SimulatedServer& server, uint32_t disk_index);
   bool IsDamaged(ReplicaId replica_id) const { return damage_times_.contains(replica_id); }
-  bool WasAnyReplicaDamaged() const { return !ever_damaged_ids_.empty(); }
   bool WasEverDamaged(ReplicaId replica_id) const { return ever_damaged_ids_.contains(replica_id); }
   // The replica was in sync for a write that arrived at `time`, so damage from before then has been repaired.
   void RecordReplicaInUse(ReplicaId replica_id, MonotonicTime time);
