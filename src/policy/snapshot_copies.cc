@@ -73,15 +73,24 @@ bool ReplicaCopies::IsAvailable(const pb::SnapshotRecord& snapshot) const {
   return is_readable && (is_in_layout || is_confirmed) && IsSnapshotHolder(snapshot, *location);
 }
 
-bool ReplicaCopies::CoversSectors(const ReplicaCopies& other) const {
-  return !report.has_damage ||
-         (report.damage_digest != 0 && report.damage_digest == other.report.damage_digest);
+std::optional<uint64_t> ReplicaCopies::GetDamageDigest(const pb::SnapshotRecord& snapshot) const {
+  if (!report.has_damage) return 0;
+  if (damage->snapshot_ids().empty() || damage->snapshot_ids_size() != damage->snapshot_digests_size())
+    return std::nullopt;
+  const auto position = std::ranges::find(damage->snapshot_ids(), snapshot.snapshot_id());
+  if (position == damage->snapshot_ids().end()) return 0;
+  return damage->snapshot_digests(static_cast<int>(position - damage->snapshot_ids().begin()));
+}
+
+bool ReplicaCopies::CoversSectors(const pb::SnapshotRecord& snapshot, const ReplicaCopies& other) const {
+  const std::optional<uint64_t> digest = GetDamageDigest(snapshot);
+  return digest && (*digest == 0 || digest == other.GetDamageDigest(snapshot));
 }
 
 bool ReplicaCopies::CanReplace(const pb::SnapshotRecord& snapshot, const ReplicaCopies& other,
                                bool is_permanent) const {
-  return is_confirmed && IsAvailable(snapshot) && CoversSectors(other) &&
-         !(is_permanent && report.has_damage && other.report.may_damage_end);
+  return is_confirmed && IsAvailable(snapshot) && CoversSectors(snapshot, other) &&
+         !(is_permanent && other.damage->may_snapshot_damage_end() && HasDamage(snapshot));
 }
 
 ReplicaCopies AssessReplicaCopies(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
@@ -89,6 +98,7 @@ ReplicaCopies AssessReplicaCopies(const pb::VolumeRecord& volume, const pb::Repl
   ReplicaCopies copies{.location = &replica,
                        .condition = topology.GetReplicaCondition(volume, replica),
                        .report = topology.GetSnapshotReport(replica),
+                       .damage = &topology.GetDamageSummary(replica),
                        .is_in_layout = FindReplica(volume, replica.replica_id()) != nullptr};
   copies.is_readable =
       copies.condition == ReplicaCondition::kAvailable || topology.IsReplicaReadOnly(volume, replica);
@@ -108,7 +118,7 @@ bool IsSnapshotReady(const pb::VolumeRecord& volume, const pb::SnapshotRecord& s
   absl::InlinedVector<std::string_view, kMaxReplicaCount> servers;
   for (const ReplicaCopies& replica : copies) {
     const auto may_have_further_sectors = [&](const ReplicaCopies& other) {
-      return !replica.CoversSectors(other) && other.condition != ReplicaCondition::kLost &&
+      return !replica.CoversSectors(snapshot, other) && other.condition != ReplicaCondition::kLost &&
              IsSnapshotHolder(snapshot, *other.location);
     };
     if (replica.IsAvailable(snapshot) && std::ranges::none_of(copies, may_have_further_sectors) &&

@@ -24,12 +24,15 @@ bool MayHoldUnknownSnapshots(const pb::VolumeRecord& volume, const pb::ReplicaLo
 // FailedPrecondition while the volume may have such snapshots.
 absl::Status CheckSnapshotsListed(const pb::VolumeRecord& volume, const Topology& topology);
 
-// The copies of all snapshots on one stored replica. Points into the volume's record.
+// The copies of all snapshots on one stored replica. Points into the volume's record and the topology.
 struct ReplicaCopies {
   // True if its copy of `snapshot` can be read now. In the layout, the owner's word suffices for that.
   bool IsAvailable(const pb::SnapshotRecord& snapshot) const;
-  // True if `other` can read no sector that is known to be unreadable here.
-  bool CoversSectors(const ReplicaCopies& other) const;
+  // Returns 0 for a copy without known damage, and nothing if its server has not described the damage.
+  std::optional<uint64_t> GetDamageDigest(const pb::SnapshotRecord& snapshot) const;
+  bool HasDamage(const pb::SnapshotRecord& snapshot) const { return GetDamageDigest(snapshot) != 0U; }
+  // True if `other` can read no sector of `snapshot` that is known to be unreadable here.
+  bool CoversSectors(const pb::SnapshotRecord& snapshot, const ReplicaCopies& other) const;
   // True if its server proves a copy of `snapshot` that can take the role of `other`'s. With `is_permanent`,
   // a read error of `other` does not prove that its sector is lost.
   bool CanReplace(const pb::SnapshotRecord& snapshot, const ReplicaCopies& other, bool is_permanent) const;
@@ -37,6 +40,7 @@ struct ReplicaCopies {
   const pb::ReplicaLocation* location = nullptr;
   ReplicaCondition condition = ReplicaCondition::kAvailable;
   SnapshotReport report;
+  const pb::DamageSummary* damage = nullptr;  // Never null.
   bool is_in_layout = false;
   bool is_readable = false;   // Its disk serves reads, and it is not rolled back.
   bool is_confirmed = false;  // Its server's last report agrees with the catalog.

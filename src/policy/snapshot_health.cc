@@ -30,7 +30,7 @@ bool HasOtherBackfillSource(const pb::SnapshotRecord& snapshot, const VolumeCopi
                             const ReplicaCopies& replica) {
   return std::ranges::any_of(copies, [&](const ReplicaCopies& other) {
     return other.location != replica.location && other.is_in_layout && other.IsAvailable(snapshot) &&
-           (replica.report.has_damage || !other.report.has_damage);
+           (replica.HasDamage(snapshot) || !other.HasDamage(snapshot));
   });
 }
 
@@ -248,16 +248,19 @@ bool NeedsOwnerForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& 
     }
     if (IsSnapshotPending(snapshot) || (has_source && lacks_copy)) return true;
   }
-  // Only a peer with other damage lets an owner repair a copy, and only an intact one complete it.
+  const VolumeCopies copies = AssessVolumeCopies(volume, topology);
   const auto can_improve = [&](const ReplicaAssessment& target) {
-    const SnapshotReport report = topology.GetSnapshotReport(*target.location);
-    if (!is_target(target) || (!report.has_damage && report.incomplete_count == 0)) return false;
-    return std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& peer) {
-      const SnapshotReport other = topology.GetSnapshotReport(*peer.location);
-      const bool has_other_damage = report.damage_digest != 0 && other.damage_digest != 0 &&
-                                    report.damage_digest != other.damage_digest;
-      return (peer.IsReachable() || peer.is_read_only) && other.incomplete_count == 0 &&
-             (!other.has_damage || has_other_damage);
+    const ReplicaCopies& own = copies[&target - health.replicas.data()];
+    if (!is_target(target) || (!own.report.has_damage && own.report.incomplete_count == 0)) return false;
+    return std::ranges::any_of(copies, [&](const ReplicaCopies& peer) {
+      const auto can_repair = [&](const pb::SnapshotRecord& snapshot) {
+        return peer.IsAvailable(snapshot) && peer.GetDamageDigest(snapshot) &&
+               !own.CoversSectors(snapshot, peer);
+      };
+      const bool can_complete =
+          own.report.incomplete_count > 0 && peer.report.incomplete_count == 0 && peer.is_readable;
+      return peer.is_in_layout &&
+             (can_complete || std::ranges::any_of(volume.catalog().snapshots(), can_repair));
     });
   };
   return std::ranges::any_of(health.replicas, can_improve);

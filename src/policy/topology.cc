@@ -109,13 +109,9 @@ SnapshotReport Topology::GetSnapshotReport(const pb::ReplicaLocation& replica) c
   if (position == summary.replica_ids().end()) return {};
   const auto get_value = [index = static_cast<int>(position - summary.replica_ids().begin())](
                              const auto& values) { return index < values.size() ? values[index] : 0; };
-  return {get_value(summary.digests()),
-          get_value(summary.incomplete_counts()),
-          get_value(summary.allocated_mib()) * kMiB,
-          get_value(summary.inherited_mib()) * kMiB,
-          std::ranges::count(summary.damaged_replica_ids(), short_id) > 0,
-          GetDamageSummary(replica).snapshot_digest(),
-          GetDamageSummary(replica).may_snapshot_damage_end()};
+  return {get_value(summary.digests()), get_value(summary.incomplete_counts()),
+          get_value(summary.allocated_mib()) * kMiB, get_value(summary.inherited_mib()) * kMiB,
+          std::ranges::count(summary.damaged_replica_ids(), short_id) > 0};
 }
 
 const pb::DamageSummary& Topology::GetDamageSummary(const pb::ReplicaLocation& replica) const {

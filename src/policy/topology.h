@@ -40,8 +40,6 @@ struct SnapshotReport {
   uint64_t allocated_bytes = 0;
   uint64_t inherited_bytes = 0;
   bool has_damage = false;
-  uint64_t damage_digest = 0;  // See DamageSummary, also for the next field.
-  bool may_damage_end = false;
 };
 
 // Whether a replica can be used, judged without the host. Says nothing about being in sync.

@@ -16,6 +16,7 @@ constexpr Duration kMaxDamagePassInterval = 1s;
 // A bad sector can stall a disk for seconds.
 constexpr Duration kReadErrorRetryInterval = 60s;
 constexpr uint64_t kMaxVerifiedLength = 256 * kKiB;
+constexpr int kMaxReportedSnapshotCount = 1024;  // etcd stores the report.
 constexpr uint64_t kAllocationQueryLength = kGiB;
 
 void AddRanges(RangeSet& target, const RangeSet& source) {
@@ -283,29 +284,37 @@ void DamageTracker::AddSnapshotDamage(std::map<SnapshotKey, RangeSet>& damage) c
 
 void DamageTracker::AddToReport(pb::DiskReport& report) const {
   if (layers_.empty()) return;
-  std::map<SnapshotKey, RangeSet> new_suspects = ListStoreSuspects();
-  for (const auto& [key, ranges] : store_suspects_) new_suspects[key].Remove(ranges);
+  std::map<SnapshotKey, RangeSet> unknown_ranges = ListStoreSuspects();
+  for (const auto& [key, ranges] : store_suspects_) unknown_ranges[key].Remove(ranges);
+  for (const auto& [key, layer] : layers_) AddRanges(unknown_ranges[key], layer.unverified_ranges);
   std::map<ReplicaId, pb::DamageSummary> summaries;
-  for (const auto& [key, layer] : layers_) {
-    if ((layer.damaged_ranges.IsEmpty() && layer.unverified_ranges.IsEmpty()) ||
+  for (auto& [key, ranges] : unknown_ranges) {
+    static const LayerDamage kNoDamage;
+    const LayerDamage& layer = layers_.contains(key) ? layers_.at(key) : kNoDamage;
+    ranges.Remove(layer.damaged_ranges);
+    if ((layer.damaged_ranges.IsEmpty() && ranges.IsEmpty()) ||
         FindLayerState(key) != SnapshotState::kConfirmed)
       continue;
-    RangeSet unknown_ranges = layer.unverified_ranges;
-    AddRanges(unknown_ranges, new_suspects[key]);
-    unknown_ranges.Remove(layer.damaged_ranges);
-    // No other replica may have the digest of damage whose extent is unknown.
-    const uint64_t digest =
-        HashRanges(layer.damaged_ranges, key.snapshot_id ^ (unknown_ranges.IsEmpty() ? 0 : key.replica_id));
+    const uint64_t digest = HashRanges(layer.damaged_ranges, ranges.IsEmpty() ? 0 : key.replica_id);
     pb::DamageSummary& summary = summaries[key.replica_id];
     summary.set_replica_id(key.replica_id);
     if (key.snapshot_id == 0) {
       summary.set_head_digest(digest);
     } else {
-      summary.set_snapshot_digest(summary.snapshot_digest() ^ digest);
+      summary.add_snapshot_ids(key.snapshot_id);
+      summary.add_snapshot_digests(digest);
       if (!layer.temporary_ranges.IsEmpty()) summary.set_may_snapshot_damage_end(true);
     }
   }
-  for (auto& [replica_id, summary] : summaries) *report.add_damage_summaries() = std::move(summary);
+  int snapshot_count = 0;
+  for (auto& [replica_id, summary] : summaries) {
+    if (snapshot_count + summary.snapshot_ids_size() > kMaxReportedSnapshotCount) {
+      summary.clear_snapshot_ids();
+      summary.clear_snapshot_digests();
+    }
+    snapshot_count += summary.snapshot_ids_size();
+    *report.add_damage_summaries() = std::move(summary);
+  }
 }
 
 }  // namespace sidewinder

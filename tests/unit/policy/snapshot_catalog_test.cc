@@ -392,10 +392,12 @@ class SnapshotCopiesTest : public SnapshotCatalogTest {
     return *disk.mutable_damage_summaries(0);
   }
 
-  void DamageSnapshots(ReplicaId replica_id, uint64_t digest, bool may_end = false) {
+  // Of snapshot 1.
+  void DamageSnapshot(ReplicaId replica_id, uint64_t digest, bool may_end = false) {
     EditDisk(fleet_, replica_id - 1).mutable_snapshots()->add_damaged_replica_ids(replica_id);
     pb::DamageSummary& summary = ResetDamage(replica_id);
-    summary.set_snapshot_digest(digest);
+    summary.add_snapshot_ids(1);
+    summary.add_snapshot_digests(digest);
     summary.set_may_snapshot_damage_end(may_end);
   }
 };
@@ -468,13 +470,13 @@ TEST_F(SnapshotCopiesTest, KeptReplicaRevivesNoDeletedSnapshot) {
 
 TEST_F(SnapshotCopiesTest, DamagedCopyCountsOnlyIfEveryCopyHasTheSameDamage) {
   AddSnapshot(1, {1, 2});
-  DamageSnapshots(1, 7);
+  DamageSnapshot(1, 7);
   EXPECT_FALSE(IsReady());
   EXPECT_EQ(std::pair(BlocksStop(1), BlocksStop(2)), std::pair(false, true));
-  DamageSnapshots(2, 8);
+  DamageSnapshot(2, 8);
   EXPECT_EQ(std::pair(BlocksStop(1), BlocksStop(2)), std::pair(true, true));
   EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kAttach));
-  DamageSnapshots(2, 7);
+  DamageSnapshot(2, 7);
   EXPECT_TRUE(IsReady());
   EXPECT_EQ(std::pair(BlocksStop(1), BlocksStop(2)), std::pair(false, false));
   EXPECT_THAT(PlanStepKinds(), testing::IsEmpty());
@@ -485,9 +487,12 @@ TEST_F(SnapshotCopiesTest, ReadErrorKeepsAReplacedReplica) {
   KeepFirstReplica();
   StoreCopy(3, DescribeCut(1));
   ReconcileCatalog();
-  for (const ReplicaId replica_id : {1, 2, 3}) DamageSnapshots(replica_id, 7);
+  for (const ReplicaId replica_id : {1, 2, 3}) DamageSnapshot(replica_id, 7);
+  AddSnapshot(2, {2, 3});  // Its damage is no reason to keep a replica that lacks it.
+  EditDisk(fleet_, 1).mutable_damage_summaries(0)->add_snapshot_ids(2);
+  EditDisk(fleet_, 1).mutable_damage_summaries(0)->add_snapshot_digests(9);
   EXPECT_TRUE(IsDeletable());
-  DamageSnapshots(1, 7, /*may_end=*/true);
+  DamageSnapshot(1, 7, /*may_end=*/true);
   EXPECT_FALSE(IsDeletable());
 }
 
