@@ -48,6 +48,7 @@ bool MayHoldUnknownSnapshots(const pb::VolumeRecord& volume, const pb::ReplicaLo
                              const Topology& topology) {
   if (!ContainsId(volume.unlisted_replica_ids(), replica.replica_id()) ||
       ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()) ||
+      ContainsId(volume.missing_replica_ids(), replica.replica_id()) ||
       IsExportVolumeName(volume.layout().name()))
     return false;
   const pb::ServerRecord* server = topology.FindServer(replica.server());

@@ -184,7 +184,10 @@ def test_volume_that_waits_for_a_server_can_be_deleted_for_good(start_cluster):
     cluster.run("cluster", "stop", "server0")
     restore_etcd(cluster, uses_snapshot=False)
     wait_for_check(cluster, "RESTORE_UNVERIFIED")
-    wait_for_promise(lambda: cluster.run("volume", "delete", "vol0", "--yes", check=False).returncode == 0,
+    delete_volume = ("volume", "delete", "vol0", "--yes")
+    wait_for_promise(lambda: "may have snapshots" in cluster.run(*delete_volume, check=False).stderr,
+                     "a plain deletion is refused", 20)
+    wait_for_promise(lambda: cluster.run(*delete_volume, "--delete-snapshots", check=False).returncode == 0,
                      "vol0 is deleted", 20)
     cluster.run("cluster", "start", "server0")
     wait_for_recovery(cluster)

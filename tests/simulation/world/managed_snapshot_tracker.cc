@@ -25,6 +25,14 @@ pb::admin::SnapshotRequest ManagedSnapshotTracker::MakeRequest(const std::string
 void ManagedSnapshotTracker::SendRequest(uint64_t request_id,
                                          ResultCallback<pb::CreateSnapshotReply> callback) {
   const auto reply = std::make_shared<pb::CreateSnapshotReply>();
+  // The only copy can be destroyed before the reply, and before any sample.
+  auto record_cut = [this, reply, layout = world_.GetVolumeRecord(volume_id_).layout()] {
+    RecordHolders();
+    const auto [entry, is_new] = holder_ids_.try_emplace(reply->description().snapshot_id());
+    for (const pb::ReplicaLocation& replica : layout.replicas()) {
+      if (is_new) entry->second.insert(replica.replica_id());
+    }
+  };
   world_.controller().StartOperation(
       "create " + MakeTrackedName(request_id),
       [reply,
@@ -33,9 +41,9 @@ void ManagedSnapshotTracker::SendRequest(uint64_t request_id,
         reply->mutable_description()->set_snapshot_id(snapshot.snapshot_id());
         return absl::OkStatus();
       },
-      [reply, record_holders = scope_.Bind([this] { RecordHolders(); }),
+      [reply, record_cut = scope_.Bind(std::move(record_cut)),
        callback = std::make_shared<decltype(callback)>(std::move(callback))]() mutable {
-        record_holders();
+        record_cut();
         (*callback)(*reply);
       });
 }
