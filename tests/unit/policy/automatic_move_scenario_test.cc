@@ -63,6 +63,8 @@ TEST_F(AutomaticMoveScenarioTest, FreezesMoveNothingUntilTheServerFlaps) {
   for (const VolumeId volume_id : {1, 2})
     EXPECT_FALSE(HasReplicaOn(world_.GetVolumeRecord(volume_id), "server1"));
   workloads_.clear();
+  // The power loss of the check may leave an unacknowledged write on only one replica.
+  ASSERT_TRUE(world_.WaitUntil([&] { return guest_.GetOutstandingCount() == 0; }));
   ExpectEqualReplicas();
 }
 
