@@ -8,4 +8,4 @@
 
 **Fix.** `ENOSPC` fails the write, and the next attempt takes the same spare block.
 
-**Test.** `BadBlockDiskTest.FullFileSystemDoesNotUseUpTheSpareBlocks`.
+**Test.** `BadBlockDiskTest.FullFileSystemDoesNotUseUpTheSpareBlocks`, and `test_bad_block_on_a_full_file_system_takes_one_spare_block`.

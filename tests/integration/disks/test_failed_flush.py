@@ -7,7 +7,7 @@ from pathlib import Path
 import nbd
 
 from cached_device import BLOCK_SIZE, CachedMedium, attach_medium
-from case_helpers import MIB, check_promise, known_bug
+from case_helpers import MIB, check_promise
 from harness import connect_nbd, wait_until
 
 BLOCK_COUNT = 1024
@@ -32,8 +32,6 @@ def is_block_intact(client, index, expected_block):
         return False
 
 
-@known_bug("only the failure of an explicit flush repeats the write-back", r"acknowledged writes are lost",
-           is_race=True)
 def test_failed_flush_of_a_durable_write_loses_no_write(start_cluster, exit_stack, tmp_path):
     medium = CachedMedium(256 * MIB)
     device_path = exit_stack.enter_context(attach_medium(medium, tmp_path))

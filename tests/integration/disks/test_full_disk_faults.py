@@ -1,4 +1,4 @@
-"""Reads of shared data on full disks, and a bad block on a full file system."""
+"""Reads and resyncs of shared data on full disks, and a bad block on a full file system."""
 
 import subprocess
 from contextlib import suppress
@@ -7,7 +7,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from case_helpers import KIB, MIB, check_promise, known_bug, wait_for_request
+from case_helpers import KIB, MIB, check_promise, known_bug, wait_for_promise, wait_for_request
 from harness import MAX_GUEST_WAIT_MS, connect_nbd, wait_until
 
 BLOCK_SIZE = 4 * KIB
@@ -15,25 +15,47 @@ EXTENT_SIZE = 256 * KIB
 SERVERS = ("server0", "server1")
 
 
-@pytest.mark.isolated
-@pytest.mark.parametrize("trigger", ["move", "host_restart"])
-@known_bug("the write-back of a read needs space, and interrupts the comparison", r"a read waits over 2 s")
-def test_read_of_shared_data_on_full_disks_needs_no_space(start_cluster, exit_stack, trigger):
+def start_full_cluster(start_cluster):
+    """Returns the cluster and the NBD URI of vol0. A snapshot shares all of vol0 but its first extent."""
     cluster = start_cluster(servers=3, hosts=1, disks_per_server=1, disk_size="128M", server_bandwidth="5M")
     cluster.run("server", "pause-moves")
     cluster.create_volume("vol0", "8M", SERVERS)
     uri = cluster.attach_volume("vol0")
-    client = exit_stack.enter_context(connect_nbd(uri))
-    client.pwrite(b"a" * 8 * MIB, 0)
-    cluster.run("snapshot", "create", "snapshot0", "vol0", "--wait")
+    with connect_nbd(uri) as client:
+        client.pwrite(b"a" * 8 * MIB, 0)
+        cluster.run("snapshot", "create", "snapshot0", "vol0", "--wait")
+        client.pwrite(b"a" * BLOCK_SIZE, 0)
     cluster.create_volume("filler", "128M", SERVERS)
     with connect_nbd(cluster.attach_volume("filler")) as filler, pytest.raises(nbd.Error, match="ENOSPC"):
         for offset in range(0, 128 * MIB, EXTENT_SIZE):
             filler.pwrite(b"f" * BLOCK_SIZE, offset)
+    return cluster, uri
+
+
+@known_bug("the resync copies the shared data of a refused write", r".*server1 has rejoined.*")
+def test_refused_write_to_shared_data_blocks_no_resync(start_cluster, exit_stack):
+    cluster, uri = start_full_cluster(start_cluster)
+    client = exit_stack.enter_context(connect_nbd(uri))
+    cluster.run("cluster", "stop", "server1")
+    client.pwrite(b"b" * BLOCK_SIZE, 0)  # Needs no space, and ejects server1.
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        client.pwrite(b"b" * BLOCK_SIZE, MIB)
+    cluster.wait_until_ejected(["vol0"], "server1")
+    cluster.run("cluster", "start", "server1")
+    wait_for_promise(lambda: cluster.get_replica_states("vol0")["server1"] == "in_sync",
+                     "server1 has rejoined", timeout=10)
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("trigger", ["move", "host_restart"])
+@known_bug("the write-back of a read needs space, and interrupts the comparison", r"a read waits over 2 s")
+def test_read_of_shared_data_on_full_disks_needs_no_space(start_cluster, exit_stack, trigger):
+    cluster, uri = start_full_cluster(start_cluster)
+    client = exit_stack.enter_context(connect_nbd(uri))
     for server in SERVERS:
         cluster.run("fault", "slow", server, "--median", "30ms", "--p99", "30ms")
 
-    offsets = range(0, 8 * MIB, EXTENT_SIZE)
+    offsets = range(EXTENT_SIZE, 8 * MIB, EXTENT_SIZE)
     if trigger == "move":
         cluster.run("volume", "move", "vol0", "--from", "server0")
         wait_until(lambda: cluster.get_replica_states("vol0").get("server2") == "resyncing", "the move runs")
@@ -52,7 +74,6 @@ def test_read_of_shared_data_on_full_disks_needs_no_space(start_cluster, exit_st
     assert data.to_bytearray() == b"a" * BLOCK_SIZE
 
 
-@known_bug("each ENOSPC of a spare block discards that block", r"spare_block_count=0")
 def test_bad_block_on_a_full_file_system_takes_one_spare_block(start_cluster, exit_stack, tmp_path):
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64M", "tmpfs", tmp_path]).returncode != 0:
         pytest.skip("mounting a tmpfs is not permitted")
