@@ -39,6 +39,12 @@ pb::ScrubAttachmentReply MakeScrubReply(const ScrubResult& result) {
   return reply;
 }
 
+pb::SnapshotDescription MakeCutDescription(const pb::CreateSnapshotRequest& request) {
+  pb::SnapshotDescription description = request.description();
+  description.set_signed_order(request.signed_order());
+  return description;
+}
+
 }  // namespace
 
 Attachment::Attachment(const MirrorConfig& config, AttachmentEnvironment environment)
@@ -361,18 +367,18 @@ void Attachment::CreateSnapshot(const pb::CreateSnapshotRequest& request,
   // A retry reaches the new owner.
   if (absl::Status status = CheckOwnership(); !status.ok())
     return callback(absl::UnavailableError(status.message()));
-  mirror_->CreateSnapshot(description, std::move(callback));
+  mirror_->CreateSnapshot(MakeCutDescription(request), std::move(callback));
 }
 
 absl::Status Attachment::CheckImmediateCut() const {
   return IsOwner() ? mirror_->CheckImmediateCut() : absl::AbortedError(CheckOwnership().message());
 }
 
-absl::Status Attachment::StartTentativeCut(const pb::SnapshotDescription& description, Duration hold_timeout,
+absl::Status Attachment::StartTentativeCut(const pb::CreateSnapshotRequest& request, Duration hold_timeout,
                                            ResultCallback<pb::CreateSnapshotReply> callback) {
   if (absl::Status status = CheckImmediateCut(); !status.ok()) return status;
   tracker_->HoldCompletions(hold_timeout);
-  mirror_->StartTentativeCut(description, std::move(callback));
+  mirror_->StartTentativeCut(MakeCutDescription(request), std::move(callback));
   return absl::OkStatus();
 }
 

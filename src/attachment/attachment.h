@@ -47,13 +47,16 @@ class Attachment final : private MigrationRouter::Owner {
                       ResultCallback<pb::CreateSnapshotReply> callback);
   void RevertToSnapshot(const pb::RevertAttachmentRequest& request,
                         ResultCallback<pb::RevertAttachmentReply> callback);
-  // These four are the steps of a snapshot of several volumes; see host/snapshot_group_cutter.h.
+  // These five are the steps of a snapshot of several volumes; see host/snapshot_group_cutter.h.
   absl::Status CheckImmediateCut() const;
   // Also holds the completions of all requests, at most for `hold_timeout`. Drops `callback` on an error.
-  absl::Status StartTentativeCut(const pb::SnapshotDescription& description, Duration hold_timeout,
+  absl::Status StartTentativeCut(const pb::CreateSnapshotRequest& request, Duration hold_timeout,
                                  ResultCallback<pb::CreateSnapshotReply> callback);
   // Returns false if they were no longer held.
   bool ReleaseCompletions() { return tracker_ && tracker_->ReleaseCompletions(); }
+  absl::StatusOr<bool> IsCutSealed(uint64_t request_id) const {
+    return mirror_ ? mirror_->IsCutSealed(request_id) : absl::AbortedError("the volume was detached");
+  }
   void DecideCut(uint64_t request_id, bool is_accepted) {
     if (mirror_) mirror_->DecideCut(request_id, is_accepted);
   }

@@ -48,6 +48,13 @@ class AdminClient {
                   }) {
       if (attempt_count > 1 && !IsOutcomeUnknown(status))
         return ConfirmRefusal(request.name(), request.request_id(), status);
+    } else if constexpr (requires {
+                           request.request_id();
+                           request.volumes(0);
+                         }) {
+      // One transaction changes all volumes, so the cancellation on one of them stops it.
+      if (attempt_count > 1 && !IsOutcomeUnknown(status) && !request.volumes().empty())
+        return ConfirmRefusal(request.volumes(0), request.request_id(), status);
     }
     return status;
   }

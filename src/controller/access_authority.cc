@@ -46,6 +46,14 @@ std::string AccessAuthority::SignGrant(const pb::VolumeRecord& volume) const {
   return keys_ ? keys_->SignGrant(MakeAccessGrant(volume)) : "";
 }
 
+std::string AccessAuthority::SignSnapshotOrder(const std::string& host,
+                                               const pb::SnapshotOrder& order) const {
+  pb::AccessGrant content;
+  content.set_host(host);
+  *content.mutable_snapshot_order() = order;
+  return keys_ ? keys_->SignGrant(content) : "";
+}
+
 void AccessAuthority::AddRevocations(uint64_t known_version, uint64_t signer_id,
                                      pb::HeartbeatReply& reply) const {
   // A restored etcd accepts the list only while its signer's certificate is valid.

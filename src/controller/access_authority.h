@@ -26,6 +26,7 @@ class AccessAuthority {
   absl::Status RefreshRevocationList() const;
 
   std::string SignGrant(const pb::VolumeRecord& volume) const;
+  std::string SignSnapshotOrder(const std::string& host, const pb::SnapshotOrder& order) const;
 
   // Both add what the heartbeat shows to be missing or outdated on its node.
   void AddUpdates(const pb::HostHeartbeat& heartbeat, pb::HeartbeatReply& reply) const;

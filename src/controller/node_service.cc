@@ -66,6 +66,12 @@ class NodeService final : public pb::NodeService::Service {
                      reply);
   }
 
+  grpc::Status FetchBackfillOrder(grpc::ServerContext* call, const pb::BackfillOrderRequest* request,
+                                  pb::BackfillOrder* reply) override {
+    return ServeCall(AuthorizeHost(*call, request->caller()), &NodeRequestHandler::FetchBackfillOrder,
+                     *request, reply);
+  }
+
   grpc::Status ReportRecord(grpc::ServerContext* call, const pb::ReportRecordRequest* request,
                             pb::NodeReply* reply) override {
     return ServeCall(AuthorizeHost(*call, request->caller()), &NodeRequestHandler::ReportRecord, *request,

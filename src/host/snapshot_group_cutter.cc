@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kFirstHoldTimeout = 4ms;
 constexpr Duration kMaxHoldTimeout = 64ms;
 constexpr Duration kGroupPollInterval = 10ms;
+constexpr Duration kSealPollInterval = 2ms;
 
 }  // namespace
 
@@ -44,7 +45,7 @@ absl::StatusOr<SnapshotGroupCutter::CutFutures> SnapshotGroupCutter::AttemptCuts
     status = VisitMember(members[index], [&](Attachment& attachment) {
       cut_times.push_back(Clock::now());
       return attachment.StartTentativeCut(
-          members[index].description(), hold_timeout,
+          members[index], hold_timeout,
           [promise = std::move(promise)](auto result) mutable { promise.set_value(std::move(result)); });
     });
   }
@@ -57,14 +58,35 @@ absl::StatusOr<SnapshotGroupCutter::CutFutures> SnapshotGroupCutter::AttemptCuts
                       : absl::DeadlineExceededError("the host is too busy to cut all at once");
     }));
   }
-  for (const auto& member : members) {
+  if (status.ok()) return futures;
+  DecideCuts(request, /*is_accepted=*/false);
+  return status;
+}
+
+absl::Status SnapshotGroupCutter::WaitForSeals(const pb::CreateSnapshotGroupRequest& request,
+                                               absl::FunctionRef<bool()> is_cancelled) {
+  for (const auto& member : request.members()) {
+    bool is_sealed = false;
+    while (true) {
+      SW_RETURN_IF_ERROR(VisitMember(member, [&](Attachment& attachment) {
+        SW_ASSIGN_OR_RETURN(is_sealed, attachment.IsCutSealed(member.description().request_id()));
+        return absl::OkStatus();
+      }));
+      if (is_cancelled()) return absl::CancelledError("the call was cancelled");
+      if (is_sealed) break;
+      std::this_thread::sleep_for(kSealPollInterval);
+    }
+  }
+  return absl::OkStatus();
+}
+
+void SnapshotGroupCutter::DecideCuts(const pb::CreateSnapshotGroupRequest& request, bool is_accepted) {
+  for (const auto& member : request.members()) {
     VisitMember(member, [&](Attachment& attachment) {
-      attachment.DecideCut(member.description().request_id(), status.ok());
+      attachment.DecideCut(member.description().request_id(), is_accepted);
       return absl::OkStatus();
     }).IgnoreError();  // The member's future shows it.
   }
-  SW_RETURN_IF_ERROR(status);
-  return futures;
 }
 
 absl::StatusOr<pb::CreateSnapshotGroupReply> SnapshotGroupCutter::CreateSnapshots(
@@ -80,6 +102,9 @@ absl::StatusOr<pb::CreateSnapshotGroupReply> SnapshotGroupCutter::CreateSnapshot
     futures = AttemptCuts(request, hold_timeout, reply);
   }
   SW_RETURN_IF_ERROR(futures.status());
+  const absl::Status seal_status = WaitForSeals(request, is_cancelled);
+  DecideCuts(request, seal_status.ok());
+  SW_RETURN_IF_ERROR(seal_status);
   for (auto& future : *futures) {
     while (future.wait_for(kGroupPollInterval) != std::future_status::ready) {
       if (is_cancelled()) return absl::CancelledError("the call was cancelled");

@@ -102,6 +102,13 @@ void VolumeClient::ReportDetach(const pb::MembershipRecord& record, StatusCallba
   CallController(&pb::NodeService::Stub::ReportDetach, std::move(request), DiscardReply(std::move(callback)));
 }
 
+void VolumeClient::FetchBackfillOrder(const pb::SnapshotDescription& snapshot,
+                                      ResultCallback<pb::BackfillOrder> callback) {
+  pb::BackfillOrderRequest request;
+  request.set_snapshot_id(snapshot.snapshot_id());
+  CallController(&pb::NodeService::Stub::FetchBackfillOrder, std::move(request), std::move(callback));
+}
+
 void VolumeClient::RequestHandover(StatusCallback callback) {
   CallController(&pb::NodeService::Stub::RequestHandover, pb::HandoverRequest(),
                  DiscardReply(std::move(callback)));

@@ -65,6 +65,8 @@ class VolumeClient final : public ControlPlane, public MigrationClient {
   void FetchRecord(uint64_t generation, ResultCallback<pb::MembershipRecord> callback) override;
   void ReportRecord(const pb::MembershipRecord& record, StatusCallback callback) override;
   void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) override;
+  void FetchBackfillOrder(const pb::SnapshotDescription& snapshot,
+                          ResultCallback<pb::BackfillOrder> callback) override;
 
   void ExchangePeerState(pb::PeerState state, ResultCallback<pb::PeerState> callback) override;
   void ReadFromOwner(std::span<const ByteRange> ranges, ResultCallback<BufferList> callback) override;

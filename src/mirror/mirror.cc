@@ -125,6 +125,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
                          ResultCallback<pb::CreateSnapshotReply> callback) override {
     snapshots_.cutter().StartTentativeCut(description, std::move(callback));
   }
+  absl::StatusOr<bool> IsCutSealed(uint64_t request_id) const override {
+    return snapshots_.cutter().IsCutSealed(request_id);
+  }
   void DecideCut(uint64_t request_id, bool is_accepted) override {
     snapshots_.cutter().DecideCut(request_id, is_accepted);
   }

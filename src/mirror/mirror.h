@@ -65,10 +65,11 @@ class Mirror : public BlockDevice {
   virtual void CreateSnapshot(const pb::SnapshotDescription& description,
                               ResultCallback<pb::CreateSnapshotReply> callback) = 0;
   virtual void RevertToSnapshot(SnapshotId snapshot_id, StatusCallback callback) = 0;
-  // These three are for a snapshot of several volumes; see SnapshotCutter.
+  // These four are for a snapshot of several volumes; see SnapshotCutter.
   virtual absl::Status CheckImmediateCut() const = 0;
   virtual void StartTentativeCut(const pb::SnapshotDescription& description,
                                  ResultCallback<pb::CreateSnapshotReply> callback) = 0;
+  virtual absl::StatusOr<bool> IsCutSealed(uint64_t request_id) const = 0;
   virtual void DecideCut(uint64_t request_id, bool is_accepted) = 0;
   // Must precede the first write of a guest. The revert's callback runs inside this call.
   virtual void CancelRevert() = 0;

@@ -9,11 +9,16 @@
 #include "policy/placement.h"
 #include "policy/server_record.h"
 #include "policy/snapshot_health.h"
+#include "protocol/snapshot_order.h"
 
 namespace sidewinder {
 
-std::string MakeCopyVolumePrefix(SnapshotId snapshot_id) {
-  return fmt::format("{}{:016x}.", kCopyVolumePrefix, snapshot_id);
+SnapshotId GetContentId(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot) {
+  return GetContentId(volume.layout().volume_id(), snapshot.snapshot_id());
+}
+
+std::string MakeCopyVolumePrefix(SnapshotId content_id) {
+  return fmt::format("{}{:016x}.", kCopyVolumePrefix, content_id);
 }
 
 SnapshotId ParseCopyVolumeName(std::string_view name) {
@@ -35,10 +40,11 @@ std::vector<CloneParent> ListCloneParents(const pb::VolumeRecord& volume, const 
                                           const Topology& topology) {
   std::vector<CloneParent> sources;
   absl::flat_hash_set<DiskId> disk_ids;
+  const SnapshotId content_id = GetContentId(volume, snapshot);
   const auto add_sources = [&](const pb::VolumeRecord& holder, const pb::SnapshotRecord& held) {
     for (const pb::ReplicaLocation* replica : ListAvailableCopies(holder, held, topology)) {
       if (disk_ids.insert(replica->disk_id()).second)
-        sources.push_back({*replica, held.snapshot_id(), snapshot.snapshot_id()});
+        sources.push_back({*replica, held.snapshot_id(), content_id});
     }
   };
   add_sources(volume, snapshot);

@@ -15,12 +15,15 @@ inline constexpr char kCopySnapshotName[] = "copy";
 struct CloneParent {
   pb::ReplicaLocation replica;
   SnapshotId snapshot_id = 0;         // In a copy volume, that of its own snapshot.
-  SnapshotId origin_snapshot_id = 0;  // Of the snapshot whose contents it has.
+  SnapshotId origin_snapshot_id = 0;  // GetContentId of the snapshot whose contents it has.
 };
 
+// Other volumes refer to a snapshot only by this id, since two volumes can have equal snapshot ids.
+SnapshotId GetContentId(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot);
+
 // A number completes it to the name of a copy volume.
-std::string MakeCopyVolumePrefix(SnapshotId snapshot_id);
-// Returns 0 unless `name` is that of a copy volume.
+std::string MakeCopyVolumePrefix(SnapshotId content_id);
+// Returns the content id, or 0 unless `name` is that of a copy volume.
 SnapshotId ParseCopyVolumeName(std::string_view name);
 inline bool IsCopyVolume(const pb::VolumeRecord& volume) {
   return ParseCopyVolumeName(volume.layout().name()) != 0;

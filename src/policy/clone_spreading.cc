@@ -91,7 +91,8 @@ class FamilySpreader {
     }
     for (int number = 0; LacksDisks() && copy_count_ < std::min<int>(sources_.size(), kMaxCloneMoveCount);
          ++number) {
-      const std::string name = MakeCopyVolumePrefix(family_.snapshot->snapshot_id()) + std::to_string(number);
+      const std::string name =
+          MakeCopyVolumePrefix(GetContentId(*family_.volume, *family_.snapshot)) + std::to_string(number);
       if (names.contains(name)) continue;
       std::vector<CloneParent> sources = ReserveCopy();
       if (sources.empty()) return;
@@ -288,7 +289,7 @@ CloneCensus CountClones(const FleetSnapshot& fleet, double overcommit_ratio) {
   if (census.families.empty()) return census;
   for (const SharedVolume& volume : fleet.volumes) {
     for (const pb::SnapshotRecord& snapshot : volume->catalog().snapshots()) {
-      const auto entry = census.families.find(snapshot.snapshot_id());
+      const auto entry = census.families.find(GetContentId(*volume, snapshot));
       if (entry == census.families.end()) continue;
       entry->second.volume = volume;
       entry->second.snapshot = &snapshot;

@@ -34,7 +34,7 @@ struct CloneCensus {
   // True if AddCloneMoves may have anything to do.
   bool NeedsPlan() const;
 
-  std::map<SnapshotId, CloneFamily> families;
+  std::map<SnapshotId, CloneFamily> families;  // By GetContentId.
   bool has_overcommitted_clone = false;
 };
 

@@ -8,12 +8,33 @@
 #include "policy/owner_suspension.h"
 #include "policy/ownership.h"
 #include "policy/restored_layout.h"
+#include "policy/unknown_cuts.h"
 #include "protocol/messages.h"
+#include "protocol/snapshot_order.h"
 
 namespace sidewinder {
 namespace {
 
 constexpr int kMaxClosedRequestCount = 32;
+
+int CountSnapshotIds(const pb::VolumeRecord& volume) {
+  return volume.catalog().snapshots_size() + volume.layout().deleted_snapshot_ids_size();
+}
+
+pb::SnapshotOrder MakeSnapshotOrder(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot) {
+  pb::SnapshotOrder order;
+  order.set_volume_id(volume.layout().volume_id());
+  pb::SnapshotDescription& description = *order.mutable_description();
+  description.set_snapshot_id(snapshot.snapshot_id());
+  description.set_size_bytes(snapshot.size_bytes());
+  description.set_name(snapshot.name());
+  description.set_is_hidden(snapshot.name().empty());
+  description.set_request_id(snapshot.request_id());
+  description.set_group_request_id(snapshot.group_request_id());
+  description.set_create_unix_microseconds(snapshot.created_unix_milliseconds() * 1000);
+  description.set_verification_id(volume.layout().verification_id());
+  return order;
+}
 
 // Returns null if there is none.
 template <typename Field, typename Value>
@@ -52,6 +73,8 @@ void AdoptSnapshot(pb::VolumeRecord& volume, const pb::SnapshotDescription& desc
   SetCutFields(volume, description, snapshot);
   snapshot.set_name(ValidateName("snapshot", description.name()).ok() ? description.name() : "unnamed");
   snapshot.set_request_id(description.request_id());
+  snapshot.set_is_adopted(true);
+  snapshot.set_adopted_group_request_id(description.group_request_id());
   snapshot.set_created_unix_milliseconds(description.create_unix_microseconds() / 1000);
   if (pb::SnapshotRecord* other = FindMutableSnapshot(volume, &pb::SnapshotRecord::name, snapshot.name())) {
     const bool is_later = snapshot.created_unix_milliseconds() > other->created_unix_milliseconds();
@@ -65,10 +88,6 @@ void AdoptSnapshot(pb::VolumeRecord& volume, const pb::SnapshotDescription& desc
 // Returns the complete copies that are neither recorded nor being deleted, the latest cut first.
 std::vector<pb::SnapshotDescription> ListUnknownSnapshots(const pb::VolumeRecord& volume,
                                                           const ReplicaListings& listings) {
-  const IdList& deleted_ids = volume.layout().deleted_snapshot_ids();
-  std::set<SnapshotId> known_ids(deleted_ids.begin(), deleted_ids.end());
-  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots())
-    known_ids.insert(snapshot.snapshot_id());
   std::vector<pb::SnapshotDescription> unknown;
   for (const auto& [replica_id, stored] : listings) {
     // No deletion reaches a replica outside the layout, so only a restore explains a snapshot that is new.
@@ -76,7 +95,7 @@ std::vector<pb::SnapshotDescription> ListUnknownSnapshots(const pb::VolumeRecord
       continue;
     for (const pb::SnapshotCopy& copy : stored.snapshots()) {
       if (!stored.rolled_back() && IsCompleteCopy(copy) &&
-          known_ids.insert(copy.description().snapshot_id()).second)
+          ClassifyCut(volume, copy.description()) != CutVerdict::kKnown)
         unknown.push_back(copy.description());
     }
   }
@@ -86,21 +105,45 @@ std::vector<pb::SnapshotDescription> ListUnknownSnapshots(const pb::VolumeRecord
   return unknown;
 }
 
-void RecordUnknownSnapshots(pb::VolumeRecord& volume, const ReplicaListings& listings,
-                            uint64_t unix_milliseconds) {
-  // Either of two adopted cuts of one request may be the one that its caller got, so both stay.
-  IdList known_request_ids = volume.catalog().closed_request_ids();
-  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots())
-    known_request_ids.Add(snapshot.request_id());
+void RecordUnknownSnapshots(pb::VolumeRecord& volume, const ReplicaListings& listings) {
   for (const pb::SnapshotDescription& description : ListUnknownSnapshots(volume, listings)) {
-    if (description.is_hidden() || ContainsId(known_request_ids, description.request_id())) {
-      pb::CreateSnapshotReply cut;
-      *cut.mutable_description() = description;
-      RecordCut(volume, description.request_id(), cut, unix_milliseconds);
-    } else {
+    volume.mutable_catalog();  // Its listings end the leader's visits.
+    pb::CreateSnapshotReply cut;
+    *cut.mutable_description() = description;
+    RecordCut(volume, description.request_id(), cut);
+    if (ClassifyCut(volume, description) == CutVerdict::kRestored &&
+        CountSnapshotIds(volume) < kMaxAdoptedSnapshotCount)
       AdoptSnapshot(volume, description);
-    }
   }
+}
+
+bool HasIntactListing(const ReplicaListings& listings, const pb::ReplicaLocation& replica) {
+  const auto listing = listings.find(replica.replica_id());
+  return listing != listings.end() && !listing->second.rolled_back();
+}
+
+// Precedes UpdateSnapshotHolders. A snapshot whose last holders lack it was deleted after the backup of etcd.
+void FinishSnapshotAdoption(pb::VolumeRecord& volume, const ReplicaListings& listings) {
+  bool has_lost_replica = false;
+  for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume)) {
+    if (HasIntactListing(listings, *replica)) continue;
+    if (!ContainsId(volume.layout().lost_replica_ids(), replica->replica_id())) return;
+    has_lost_replica = true;
+  }
+  if (CountSnapshotIds(volume) >= kMaxAdoptedSnapshotCount) return;
+  volume.set_adopted_verification_id(volume.layout().verification_id());
+  if (has_lost_replica || !volume.has_catalog()) return;
+  std::set<uint32_t> listed_ids;
+  std::set<SnapshotId> stored_ids{volume.catalog().revert_snapshot_id()};
+  for (const auto& [replica_id, stored] : listings) {
+    listed_ids.insert(static_cast<uint32_t>(replica_id));
+    for (const pb::SnapshotCopy& copy : stored.snapshots())
+      stored_ids.insert(copy.description().snapshot_id());
+  }
+  EraseEntriesIf(*volume.mutable_catalog()->mutable_snapshots(), [&](const pb::SnapshotRecord& snapshot) {
+    return !stored_ids.contains(snapshot.snapshot_id()) && !snapshot.holder_ids().empty() &&
+           std::ranges::all_of(snapshot.holder_ids(), [&](uint32_t id) { return listed_ids.contains(id); });
+  });
 }
 
 void UpdateSnapshotHolders(pb::VolumeRecord& volume, const ReplicaListings& listings) {
@@ -152,8 +195,7 @@ void UpdateCatalogListings(pb::VolumeRecord& volume, const ReplicaListings& list
     for (const pb::SnapshotCopy& copy : stored.snapshots()) {
       if (IsCompleteCopy(copy)) digest ^= copy.description().snapshot_id();
       allocated_bytes += copy.allocated_bytes();
-      has_deleted_copy |=
-          ContainsId(volume.layout().deleted_snapshot_ids(), copy.description().snapshot_id());
+      has_deleted_copy |= IsCopyUnused(volume, copy);
     }
     if (!IsReplicaStored(volume, replica_id)) continue;
     pb::SnapshotCatalog::Listing& entry = *entries.Add();
@@ -217,7 +259,7 @@ absl::Status BeginSnapshot(pb::VolumeRecord& volume, const std::string& name, ui
                     IsSnapshotVisible(*other) ? "already exists" : "is being created"));
   }
   SW_RETURN_IF_ERROR(CheckNotReverting(volume));
-  if (snapshots.size() + layout.deleted_snapshot_ids_size() >= kMaxSnapshotCount) {
+  if (CountSnapshotIds(volume) >= kMaxSnapshotCount) {
     return absl::ResourceExhaustedError(fmt::format(
         "volume {} has {} snapshots, and {} whose deletion awaits a node; the limit for both is {}",
         layout.name(), snapshots.size(), layout.deleted_snapshot_ids_size(), kMaxSnapshotCount));
@@ -226,18 +268,38 @@ absl::Status BeginSnapshot(pb::VolumeRecord& volume, const std::string& name, ui
   snapshot.set_name(name);
   snapshot.set_request_id(request_id);
   snapshot.set_created_unix_milliseconds(unix_milliseconds);
+  snapshot.set_size_bytes(layout.size_bytes());
   return absl::OkStatus();
 }
 
-void RecordCut(pb::VolumeRecord& volume, uint64_t request_id, const pb::CreateSnapshotReply& cut,
-               uint64_t unix_milliseconds) {
-  const SnapshotId snapshot_id = cut.description().snapshot_id();
-  if (FindMutableSnapshot(volume, &pb::SnapshotRecord::snapshot_id, snapshot_id) != nullptr) return;
+pb::SnapshotOrder MakeCutOrder(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot) {
+  pb::SnapshotOrder order = MakeSnapshotOrder(volume, snapshot);
+  order.mutable_description()->set_snapshot_id(
+      MakeSnapshotIdPrefix(order.volume_id(), snapshot.request_id()));
+  order.mutable_description()->set_size_bytes(volume.layout().size_bytes());
+  return order;
+}
+
+absl::StatusOr<pb::SnapshotOrder> MakeBackfillOrder(const pb::VolumeRecord& volume, SnapshotId snapshot_id) {
+  for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
+    if (IsSnapshotPending(snapshot)) {
+      if (MakeSnapshotIdPrefix(volume.layout().volume_id(), snapshot.request_id()) ==
+          GetSnapshotIdPrefix(snapshot_id))
+        return absl::UnavailableError(fmt::format("snapshot_id={:016x} is not recorded yet", snapshot_id));
+    } else if (snapshot.snapshot_id() == snapshot_id) {
+      pb::SnapshotOrder order = MakeSnapshotOrder(volume, snapshot);
+      order.set_is_backfill(true);
+      return order;
+    }
+  }
+  return absl::NotFoundError(fmt::format("the volume has no snapshot_id={:016x}", snapshot_id));
+}
+
+void RecordCut(pb::VolumeRecord& volume, uint64_t request_id, const pb::CreateSnapshotReply& cut) {
+  if (cut.description().request_id() != request_id ||
+      ClassifyCut(volume, cut.description()) != CutVerdict::kPending)
+    return;
   pb::SnapshotRecord* snapshot = FindMutableSnapshot(volume, &pb::SnapshotRecord::request_id, request_id);
-  if (snapshot == nullptr || !IsSnapshotPending(*snapshot) ||
-      cut.description().generation() != volume.generation() ||
-      ContainsId(volume.layout().deleted_snapshot_ids(), snapshot_id))
-    return AddSnapshotTombstone(volume, snapshot_id, unix_milliseconds);
   SetCutFields(volume, cut.description(), *snapshot);
   for (const pb::ReplicaLocation& replica : volume.layout().replicas()) {
     if (ContainsId(cut.confirmed_replica_ids(), replica.replica_id()))
@@ -249,10 +311,15 @@ void RecordCut(pb::VolumeRecord& volume, uint64_t request_id, const pb::CreateSn
 void RemoveSnapshotsIf(pb::VolumeRecord& volume, absl::FunctionRef<bool(const pb::SnapshotRecord&)> matches,
                        uint64_t unix_milliseconds) {
   if (!volume.has_catalog()) return;
-  IdList& closed_ids = *volume.mutable_catalog()->mutable_closed_request_ids();
+  pb::SnapshotCatalog& catalog = *volume.mutable_catalog();
+  IdList& closed_ids = *catalog.mutable_closed_request_ids();
   for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
     if (!matches(snapshot)) continue;
     AddSnapshotTombstone(volume, snapshot.snapshot_id(), unix_milliseconds);
+    catalog.set_closed_until_unix_milliseconds(
+        std::max(catalog.closed_until_unix_milliseconds(),
+                 std::min(snapshot.created_unix_milliseconds(), unix_milliseconds)));
+    if (snapshot.is_adopted() && AwaitsSnapshotAdoption(volume)) continue;
     SetIdPresent(closed_ids, snapshot.request_id(), true);
     if (closed_ids.size() > kMaxClosedRequestCount) closed_ids.erase(closed_ids.begin());
   }
@@ -268,9 +335,9 @@ absl::Status RemoveNamedSnapshot(pb::VolumeRecord& volume, const std::string& na
   return absl::OkStatus();
 }
 
-void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings,
-                           uint64_t unix_milliseconds) {
-  RecordUnknownSnapshots(volume, listings, unix_milliseconds);
+void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings) {
+  RecordUnknownSnapshots(volume, listings);
+  if (AwaitsSnapshotAdoption(volume)) FinishSnapshotAdoption(volume, listings);
   EraseEntriesIf(*volume.mutable_unlisted_replica_ids(),
                  [&](ReplicaId replica_id) { return listings.contains(replica_id); });
   if (!volume.has_catalog()) return;
@@ -318,15 +385,23 @@ void AdoptSnapshots(const pb::VolumeRecord& stored, const FoundVolume& found, pb
     if (entry == found.replicas.end()) continue;
     *listings[entry->first].mutable_snapshots() = entry->second.snapshots;
     listings[entry->first].set_rolled_back(entry->second.is_rolled_back);
+    // A replica that was lost before the backup has got neither a snapshot nor a deletion since.
+    if (stored.has_catalog() && !AwaitsSnapshotAdoption(stored) &&
+        ContainsId(stored.layout().lost_replica_ids(), entry->first)) {
+      EraseEntriesIf(*listings[entry->first].mutable_snapshots(), [&](const pb::SnapshotCopy& copy) {
+        return ClassifyCut(stored, copy.description()) != CutVerdict::kKnown;
+      });
+    }
   }
   if (rebuilt.has_catalog()) {
     UpdateSnapshotHolders(rebuilt, listings);
-    // A pending creation may have succeeded with any of its cuts, and a snapshot without a copy was deleted.
+    // A pending creation or group may have succeeded, and a snapshot without a copy was deleted.
     EraseEntriesIf(*rebuilt.mutable_catalog()->mutable_snapshots(), [&](const pb::SnapshotRecord& snapshot) {
-      return IsSnapshotPending(snapshot) || (is_complete && snapshot.holder_ids().empty());
+      return IsSnapshotPending(snapshot) || snapshot.group_request_id() != 0 ||
+             (is_complete && snapshot.holder_ids().empty());
     });
   }
-  ApplySnapshotListings(rebuilt, listings, unix_milliseconds);
+  ApplySnapshotListings(rebuilt, listings);
   AdoptRevert(stored, found, rebuilt, unix_milliseconds);
 }
 

@@ -15,6 +15,9 @@ namespace sidewinder {
 
 // Of one volume, with those whose deletion is unfinished, so that no deletion is ever refused.
 inline constexpr int kMaxSnapshotCount = 250;
+// The same for a record that has adopted snapshots after a restore of etcd. A host's assignment has room for
+// them.
+inline constexpr int kMaxAdoptedSnapshotCount = 3 * kMaxSnapshotCount;
 // After this time, the leader removes an unfinished creation or a hidden snapshot.
 inline constexpr Duration kSnapshotRequestLifetime = 60s;
 
@@ -44,10 +47,12 @@ absl::Status CheckNoSnapshots(const pb::VolumeRecord& volume);
 // Adds a pending snapshot. An empty `name` makes it hidden.
 absl::Status BeginSnapshot(pb::VolumeRecord& volume, const std::string& name, uint64_t request_id,
                            uint64_t unix_milliseconds);
-// Completes the pending snapshot of `request_id`. Orders the deletion of the cut instead if the request has
-// ended, or if its owner has been superseded and may have lacked the latest writes.
-void RecordCut(pb::VolumeRecord& volume, uint64_t request_id, const pb::CreateSnapshotReply& cut,
-               uint64_t unix_milliseconds);
+// Requires a pending snapshot.
+pb::SnapshotOrder MakeCutOrder(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot);
+// NotFound if the record lacks the snapshot, and Unavailable if it may be about to get it.
+absl::StatusOr<pb::SnapshotOrder> MakeBackfillOrder(const pb::VolumeRecord& volume, SnapshotId snapshot_id);
+// Completes the pending snapshot of `request_id`. Does nothing unless the cut is CutVerdict::kPending.
+void RecordCut(pb::VolumeRecord& volume, uint64_t request_id, const pb::CreateSnapshotReply& cut);
 // Removes every snapshot that `matches`, pending or not, and orders the deletion of its copies.
 void RemoveSnapshotsIf(pb::VolumeRecord& volume, absl::FunctionRef<bool(const pb::SnapshotRecord&)> matches,
                        uint64_t unix_milliseconds);
@@ -55,10 +60,9 @@ void RemoveSnapshotsIf(pb::VolumeRecord& volume, absl::FunctionRef<bool(const pb
 absl::Status RemoveNamedSnapshot(pb::VolumeRecord& volume, const std::string& name,
                                  uint64_t unix_milliseconds);
 
-// Updates the holders, and records the complete copies that `volume` does not know, unless it shows that they
-// are unused. `listings` must have been read after `volume`.
-void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings,
-                           uint64_t unix_milliseconds);
+// Updates the holders, and records the unknown copies that ClassifyCut accepts. `listings` must have been
+// read after `volume`.
+void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings);
 // Orders the deletion of the complete copies of `stored` that the catalog lacks.
 void DeleteUnknownSnapshots(pb::VolumeRecord& volume, const pb::StoredReplica& stored,
                             uint64_t unix_milliseconds);

@@ -76,7 +76,7 @@ bool IsCatalogOutdated(const pb::VolumeRecord& volume, const Topology& topology,
     if (!CanListReplica(volume, replica, topology)) {
       can_drop_tombstones &= IsReplicaGone(volume, replica, topology);
     } else if (!IsListingCurrent(volume, replica, topology) || IsSpaceOutdated(volume, replica, topology) ||
-               (has_tombstones && (entry == nullptr || entry->has_deleted_copy())) ||
+               (entry == nullptr ? has_tombstones : entry->has_deleted_copy()) ||
                ContainsId(catalog.revert_label_replica_ids(), replica.replica_id())) {
       return true;
     }

@@ -36,4 +36,33 @@ AccessGuard::Access AccessGuard::CheckReplicaAccess(ReplicaId replica_id, uint64
   return Access::kAllowed;
 }
 
+absl::StatusOr<pb::SnapshotDescription> AccessGuard::VerifyOrder(const pb::SnapshotDescription& requested,
+                                                                 CopyCreation creation) {
+  if (requested.signed_order().empty())
+    return absl::PermissionDeniedError("a snapshot needs a controller's order, which hosts send since 3.1.0");
+  const std::optional<pb::AccessGrant> content = peer_->VerifyGrant(requested.signed_order());
+  if (!content || !content->has_snapshot_order() ||
+      content->snapshot_order().volume_id() != grant_->volume_id())
+    return absl::PermissionDeniedError("no controller has signed the order for this host and volume");
+  if (creation == CopyCreation::kSeal && requested.generation() > grant_->generation()) {
+    return absl::PermissionDeniedError(
+        fmt::format("generation={} exceeds the granted {}", requested.generation(), grant_->generation()));
+  }
+  return ApplySnapshotOrder(content->snapshot_order(), requested, creation);
+}
+
+absl::StatusOr<pb::SnapshotDescription> AccessGuard::AuthorizeCopy(pb::SnapshotDescription requested,
+                                                                   CopyCreation creation) {
+  if (!peer_) {
+    requested.clear_signed_order();
+    return requested;
+  }
+  absl::StatusOr<pb::SnapshotDescription> description = VerifyOrder(requested, creation);
+  if (!description.ok()) {
+    peer_->ReportRefusal(
+        fmt::format("replica_id={:016x}: {}", replica_id_, std::string(description.status().message())));
+  }
+  return description;
+}
+
 }  // namespace sidewinder

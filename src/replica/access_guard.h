@@ -7,6 +7,7 @@
 #include "base/types.h"
 #include "proto/access.pb.h"
 #include "proto/data.pb.h"
+#include "protocol/snapshot_order.h"
 
 namespace sidewinder {
 
@@ -23,7 +24,7 @@ class HostPeer {
 };
 
 // Confines one connection to the replica for which it has presented a grant, and reports each refusal.
-// Requests of a stream need no check, because a grant to another host ends the stream.
+// Requests of a stream need no check of that grant, because a grant to another host ends the stream.
 class AccessGuard {
  public:
   enum class Access {
@@ -45,9 +46,17 @@ class AccessGuard {
   // For a request about the whole disk.
   Access CheckDiskAccess();
 
+  bool RequiresSnapshotOrders() const { return peer_ != nullptr; }
+  // For a request of a stream that creates a copy of a snapshot. Returns the description to store.
+  absl::StatusOr<pb::SnapshotDescription> AuthorizeCopy(pb::SnapshotDescription requested,
+                                                        CopyCreation creation);
+
   const std::optional<pb::AccessGrant>& grant() const { return grant_; }
 
  private:
+  absl::StatusOr<pb::SnapshotDescription> VerifyOrder(const pb::SnapshotDescription& requested,
+                                                      CopyCreation creation);
+
   const std::unique_ptr<HostPeer> peer_;
   const ReplicaTable& replica_table_;
   bool has_presented_grant_ = false;

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "base/damage.h"
 #include "base/refusal.h"
+#include "base/status_macros.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
 #include "protocol/throughput_encoding.h"
@@ -79,10 +80,12 @@ void DiskConnection::HandleStreamRequest(Frame request) {
       return HandleSetSnapshot(request);
     case FrameType::kGetChanges:
       return HandleGetChanges(request);
+    case FrameType::kSeal:
+      if (const absl::Status status = AdmitSeal(request); !status.ok()) return SendStatus(header, status);
+      return stream_->SubmitDiskRequest(std::move(request));
     default:
-      if (header.IsSnapshotAccess() || header.type == FrameType::kSeal) [[unlikely]] {
-        const absl::Status status =
-            disk_.replica_table.snapshots().CheckDiskRequest(stream_->replica().id(), request);
+      if (header.IsSnapshotAccess()) [[unlikely]] {
+        const absl::Status status = disk_.replica_table.snapshots().CheckDiskRequest(header);
         if (!status.ok()) return SendStatus(header, status);
       }
       if (header.IsWrite() && !stream_->replica().IsInsideVolume(header.range())) {
@@ -92,6 +95,27 @@ void DiskConnection::HandleStreamRequest(Frame request) {
       }
       return stream_->SubmitDiskRequest(std::move(request));
   }
+}
+
+absl::Status DiskConnection::AdmitSeal(Frame& request) {
+  pb::SnapshotDescription description;
+  if (!ParseMessage(request.payload, description)) {
+    return absl::InvalidArgumentError(
+        fmt::format("the payload of {} bytes is not a SnapshotDescription", request.payload.size()));
+  }
+  SW_ASSIGN_OR_RETURN(description, guard_.AuthorizeCopy(std::move(description), CopyCreation::kSeal));
+  const LocalReplica& replica = stream_->replica();
+  if (description.is_backfill_base() && !replica.IsInsideVolume({0, description.size_bytes()})) {
+    return absl::InvalidArgumentError(
+        fmt::format("size_bytes={} exceeds the volume's size", description.size_bytes()));
+  }
+  const SnapshotTable& snapshots = disk_.replica_table.snapshots();
+  SW_RETURN_IF_ERROR(snapshots.CheckSeal(replica.id(), description));
+  if (guard_.RequiresSnapshotOrders())
+    SW_RETURN_IF_ERROR(snapshots.CheckCutCount(replica.id(), description.snapshot_id(), sealing_ids_));
+  sealing_ids_.push_back(description.snapshot_id());
+  request.payload = SerializeMessage(description);
+  return absl::OkStatus();
 }
 
 size_t DiskConnection::AnswerAllocationQuery(const FrameHeader& request) {
@@ -161,6 +185,7 @@ void DiskConnection::HandleOpen(const Frame& request) {
       [this, header, replica](absl::StatusOr<pb::OpenReply> reply) {
         if (reply.ok()) {
           *reply->mutable_snapshots() = disk_.replica_table.snapshots().StartStream(replica->id());
+          reply->set_requires_snapshot_orders(guard_.RequiresSnapshotOrders());
           reply->set_supports_probe_writes(true);
           return SendResult(header, SerializeMessage(*reply));
         }
@@ -169,6 +194,8 @@ void DiskConnection::HandleOpen(const Frame& request) {
       });
   stream_ = std::make_unique<Stream>(disk_, *replica,
                                      [this](const FrameHeader& request, absl::StatusOr<Buffer> payload) {
+                                       if (request.type == FrameType::kSeal)
+                                         sealing_ids_.erase(sealing_ids_.begin());
                                        SendResult(request, std::move(payload));
                                      });
 }
@@ -212,6 +239,11 @@ void DiskConnection::HandleClearIntent(const Frame& request) {
 void DiskConnection::HandleSetSnapshot(const Frame& request) {
   pb::SetSnapshotRequest message;
   if (!ParseRequest(request, message)) return;
+  if (message.action() == pb::SetSnapshotRequest::START_FILL) {
+    auto description = guard_.AuthorizeCopy(message.description(), CopyCreation::kFill);
+    if (!description.ok()) return SendStatus(request.header, description.status());
+    *message.mutable_description() = *std::move(description);
+  }
   SnapshotTable& snapshots = disk_.replica_table.snapshots();
   const ReplicaId replica_id = stream_->replica().id();
   snapshots.ApplyRequest(

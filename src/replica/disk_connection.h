@@ -38,6 +38,8 @@ class DiskConnection final : public HostConnection {
   void HandleOpen(const Frame& request);
   void HandleStoreRecord(const Frame& request);
   void HandleClearIntent(const Frame& request);
+  // Replaces the payload of a kSeal with the description to store.
+  absl::Status AdmitSeal(Frame& request);
   void HandleSetSnapshot(const Frame& request);
   void HandleGetChanges(const Frame& request);
   void HandleGetProgress(const Frame& request);
@@ -56,6 +58,7 @@ class DiskConnection final : public HostConnection {
 
   MountedDisk& disk_;
   AccessGuard guard_;
+  std::vector<SnapshotId> sealing_ids_;  // Of the unanswered seals, which complete in order.
   std::unique_ptr<Stream> stream_;
   std::optional<LatencyWatch> latency_watch_;
   std::optional<ReadLatencyMonitor::Subscription> latency_subscription_;  // From the first watch on.

@@ -5,6 +5,7 @@
 #include "fmt/format.h"
 #include "protocol/export_volume.h"
 #include "protocol/messages.h"
+#include "protocol/snapshot_order.h"
 #include "replica/damage_tracker.h"
 
 namespace sidewinder {
@@ -15,7 +16,10 @@ constexpr size_t kMaxCopyCount = SnapshotStore::kMaxAncestorCount + 16;
 constexpr size_t kMaxListedDamageCount = 256;
 // A backfill leaves the rest of the disk to guests.
 constexpr uint64_t kMaxFillUsagePercent = 95;
-// Above a seal, overwrites allocate again, and a host can send one that no controller has ordered.
+// Of one id prefix. An owner repeats a cut before the copies of its failed ones are deleted.
+constexpr int kMaxCutCount = 8;
+constexpr int kMaxBackfillBaseCount = 4;
+// Above a seal, overwrites allocate again.
 constexpr uint64_t kMaxSealUsagePercent = 85;
 
 SnapshotLabel MakeSnapshotLabel(const pb::SnapshotDescription& description) {
@@ -209,6 +213,11 @@ void SnapshotTable::ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequ
             callback(std::move(status));
           });
     case pb::SetSnapshotRequest::STORE_FILL_OFFSET:
+      if (request.fill_offset() % kSectorSize != 0 || request.fill_offset() > kMaxVolumeSize) {
+        return callback(
+            absl::InvalidArgumentError(fmt::format("fill_offset={} must be a multiple of {} up to {}",
+                                                   request.fill_offset(), kSectorSize, kMaxVolumeSize)));
+      }
       return snapshots_.StoreFillOffset(key, request.fill_offset(), std::move(callback));
     default:
       return callback(
@@ -244,20 +253,34 @@ absl::Status SnapshotTable::CheckUsage(uint64_t max_percent) const {
   return absl::ResourceExhaustedError(fmt::format("the disk is over {}% full", max_percent));
 }
 
-absl::Status SnapshotTable::CheckDiskRequest(ReplicaId replica_id, const Frame& request) const {
-  const FrameHeader& header = request.header;
-  if (header.type == FrameType::kWrite && !header.IsSnapshotRepair()) return CheckUsage(kMaxFillUsagePercent);
-  if (header.type != FrameType::kSeal) return absl::OkStatus();
-  pb::SnapshotDescription description;
-  if (request.payload.size() > SnapshotStore::kMaxLabelMetadataSize ||
-      !ParseMessage(request.payload, description)) {
+absl::Status SnapshotTable::CheckDiskRequest(const FrameHeader& request) const {
+  // Zeroes and unreadable sectors need extents too.
+  return request.IsWrite() && !request.IsSnapshotRepair() ? CheckUsage(kMaxFillUsagePercent)
+                                                          : absl::OkStatus();
+}
+
+absl::Status SnapshotTable::CheckSeal(ReplicaId replica_id,
+                                      const pb::SnapshotDescription& description) const {
+  if (description.ByteSizeLong() > SnapshotStore::kMaxLabelMetadataSize) {
     return absl::InvalidArgumentError(
         fmt::format("the payload of {} bytes is not a SnapshotDescription of at most {} bytes",
-                    request.payload.size(), SnapshotStore::kMaxLabelMetadataSize));
+                    description.ByteSizeLong(), SnapshotStore::kMaxLabelMetadataSize));
   }
   SW_RETURN_IF_ERROR(CheckUsage(kMaxSealUsagePercent));
   // The host reports a refusal as permanent.
   return SetRefusal(snapshots_.CheckNewSnapshot(replica_id), true);
+}
+
+absl::Status SnapshotTable::CheckCutCount(ReplicaId replica_id, SnapshotId snapshot_id,
+                                          std::span<const SnapshotId> sealing_ids) const {
+  std::set<SnapshotId> snapshot_ids(sealing_ids.begin(), sealing_ids.end());
+  for (const SnapshotInfo& info : snapshots_.ListSnapshots(replica_id))
+    snapshot_ids.insert(info.label.snapshot_id);
+  const SnapshotId prefix = GetSnapshotIdPrefix(snapshot_id);
+  const int max_count = prefix == kBackfillBaseIdPrefix ? kMaxBackfillBaseCount : kMaxCutCount;
+  if (std::ranges::count(snapshot_ids, prefix, GetSnapshotIdPrefix) < max_count) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "the replica already has {} cuts for the order of snapshot_id={:016x}", max_count, snapshot_id));
 }
 
 void StartSnapshotOperation(SnapshotStore& snapshots, ReplicaId replica_id, Frame request,

@@ -47,8 +47,12 @@ class SnapshotTable {
   void ApplyRequest(ReplicaId replica_id, const pb::SetSnapshotRequest& request, StatusCallback callback);
   absl::StatusOr<pb::GetChangesReply> GetChanges(ReplicaId replica_id,
                                                  const pb::GetChangesRequest& request) const;
-  // Must succeed before StartSnapshotOperation.
-  absl::Status CheckDiskRequest(ReplicaId replica_id, const Frame& request) const;
+  // One of these two must succeed before StartSnapshotOperation.
+  absl::Status CheckDiskRequest(const FrameHeader& request) const;
+  absl::Status CheckSeal(ReplicaId replica_id, const pb::SnapshotDescription& description) const;
+  // Bounds the copies that one order can create, and the bases of backfills. `sealing_ids` count as copies.
+  absl::Status CheckCutCount(ReplicaId replica_id, SnapshotId snapshot_id,
+                             std::span<const SnapshotId> sealing_ids) const;
 
  private:
   pb::SnapshotList ListCopies(ReplicaId replica_id, const std::map<SnapshotKey, RangeSet>& damage) const;

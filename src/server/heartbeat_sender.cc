@@ -43,6 +43,7 @@ class HeartbeatSender {
     registration.set_version(GetProgramVersion());
     registration.set_stores_cluster_id(true);
     registration.set_supports_snapshots(true);
+    registration.set_supports_snapshot_orders(true);
     registration.set_supports_quorum(true);
     registration.set_control_address(config.node.rpc.advertise_address);
     registration.set_data_address(config.data.advertise_address);

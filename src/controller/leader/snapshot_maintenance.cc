@@ -7,6 +7,7 @@
 #include "policy/layout_changes.h"
 #include "policy/server_record.h"
 #include "policy/snapshot_health.h"
+#include "policy/unknown_cuts.h"
 #include "protocol/messages.h"
 
 namespace sidewinder {
@@ -70,6 +71,20 @@ bool DeleteOrderedCopies(const ControllerContext& context, const pb::VolumeRecor
   return has_deleted;
 }
 
+// `volume` must have been read after `listings`. No id enters the layout, which a node could otherwise grow.
+void DeleteAbandonedCuts(const ControllerContext& context, const pb::VolumeRecord& volume,
+                         const ReplicaListings& listings) {
+  for (const auto& [replica_id, stored] : listings) {
+    const pb::ReplicaLocation* replica = FindReplica(volume, replica_id);
+    for (const pb::SnapshotCopy& copy : stored.snapshots()) {
+      if (replica != nullptr && IsCompleteCopy(copy) &&
+          ClassifyCut(volume, copy.description()) == CutVerdict::kAbandoned &&
+          !context.nodes.DeleteSnapshot(stored.volume_id(), *replica, copy.description().snapshot_id()).ok())
+        break;
+    }
+  }
+}
+
 // A listing says nothing about a snapshot that was recorded or deleted after it.
 bool HaveSameSnapshots(const pb::VolumeRecord& first, const pb::VolumeRecord& second) {
   return first.catalog().SerializeAsString() == second.catalog().SerializeAsString() &&
@@ -96,8 +111,10 @@ absl::Status ReconcileCatalog(const ControllerContext& context, pb::VolumeRecord
   const auto apply_listings = [&](pb::VolumeRecord& current, Transaction& transaction) {
     if (!HaveSameSnapshots(volume, current)) return absl::OkStatus();
     const uint64_t unix_milliseconds = GetUnixMilliseconds();
-    if (has_owner_layout) DropSnapshotTombstones(current, all_listings, unix_milliseconds);
-    ApplySnapshotListings(current, listings, unix_milliseconds);
+    // Release 3.0.0 could store more deletions than an owner accepts.
+    if (has_owner_layout || current.layout().deleted_snapshot_ids_size() > kMaxAdoptedSnapshotCount)
+      DropSnapshotTombstones(current, all_listings, unix_milliseconds);
+    ApplySnapshotListings(current, listings);
     AddSnapshotCreationEvents(context, volume.catalog(), transaction);
     RemoveSnapshotsIf(
         current, [&](const auto& snapshot) { return IsSnapshotExpired(snapshot, unix_milliseconds); },
@@ -110,6 +127,7 @@ absl::Status ReconcileCatalog(const ControllerContext& context, pb::VolumeRecord
   // The host's next heartbeat causes a retry.
   if (volume.layout().replicas_size() > previous_replica_count)
     DeliverAssignments(context, volume).IgnoreError();
+  DeleteAbandonedCuts(context, volume, listings);
   return absl::OkStatus();
 }
 

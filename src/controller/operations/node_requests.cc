@@ -15,6 +15,7 @@
 #include "policy/guest_hosts.h"
 #include "policy/restore_progress.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_catalog.h"
 #include "policy/traffic.h"
 #include "service/address.h"
 
@@ -129,6 +130,21 @@ absl::Status NodeRequestHandler::ReportDetach(const pb::ReportRecordRequest& req
     return absl::OkStatus();
   };
   return UpdateCallerVolume(request.caller(), store).status();
+}
+
+absl::StatusOr<pb::BackfillOrder> NodeRequestHandler::FetchBackfillOrder(
+    const pb::BackfillOrderRequest& request) {
+  const auto check_owner = [&](const pb::VolumeRecord& volume, Transaction&) {
+    return volume.owner_host() == request.caller().host()
+               ? absl::OkStatus()
+               : absl::PermissionDeniedError("only the volume's owner copies its snapshots");
+  };
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
+                      UpdateCallerVolume(request.caller(), check_owner, kUnknownServedVolumeCode));
+  SW_ASSIGN_OR_RETURN(const pb::SnapshotOrder order, MakeBackfillOrder(volume, request.snapshot_id()));
+  pb::BackfillOrder reply;
+  reply.set_signed_order(context_.access.SignSnapshotOrder(volume.owner_host(), order));
+  return reply;
 }
 
 absl::Status NodeRequestHandler::RequestHandover(const pb::HandoverRequest& request) {

@@ -23,6 +23,7 @@ class NodeRequestHandler {
   absl::StatusOr<pb::MembershipRecord> FetchRecord(const pb::FetchRecordRequest& request);
   absl::Status ReportRecord(const pb::ReportRecordRequest& request);
   absl::Status ReportDetach(const pb::ReportRecordRequest& request);
+  absl::StatusOr<pb::BackfillOrder> FetchBackfillOrder(const pb::BackfillOrderRequest& request);
   absl::Status RequestHandover(const pb::HandoverRequest& request);
 
  private:

@@ -59,6 +59,7 @@ absl::Status CheckExportHost(const ControllerContext& context, const std::string
 absl::StatusOr<pb::ExportSource> MakeExportSource(const pb::VolumeRecord& volume,
                                                   const pb::SnapshotRecord& snapshot,
                                                   const SnapshotExportRequest& request) {
+  SW_RETURN_IF_ERROR(ValidateVolumeSize(snapshot.size_bytes()));  // Release 3.0.0 recorded any size.
   pb::ExportSource source;
   source.set_volume(request.name());
   source.set_snapshot(snapshot.name());

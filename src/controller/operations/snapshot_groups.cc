@@ -32,7 +32,9 @@ class SnapshotGroupCreation {
     for (Duration delay = 0s;; delay = std::clamp<Duration>(2 * delay, kSnapshotRetryInterval, 2s)) {
       // An earlier attempt may have been on another controller, or have a delayed commit.
       SW_RETURN_IF_ERROR(RemoveUnfinishedSnapshots());
-      if (WasRequestApplied(volumes_.front(), group_request_id_)) return DescribeSnapshots();
+      if (std::ranges::any_of(
+              volumes_, [&](const auto& volume) { return WasRequestApplied(volume, group_request_id_); }))
+        return DescribeSnapshots();
       SW_RETURN_IF_ERROR(CheckAttemptError(deadline));
       SleepFor(delay);
       SW_ASSIGN_OR_RETURN(const std::string host, ChooseHost());
@@ -118,6 +120,8 @@ class SnapshotGroupCreation {
     }
     attempt_request_id_ = GenerateId(GetThreadRandom());
     return UpdateVolumes([&](pb::VolumeRecord& volume, Transaction& transaction) {
+      // A cancellation or another attempt may have ended the request.
+      if (WasRequestApplied(volume, group_request_id_)) return MakeEndedRequestError();
       if (volume.owner_host().empty())
         SW_RETURN_IF_ERROR(AssignHost(volume, host, AttachKind::kRepair, GetUnixMilliseconds()));
       if (volume.owner_host() != host) return MakeOwnerChangeError(volume);
@@ -142,6 +146,9 @@ class SnapshotGroupCreation {
     if (reply.members_size() != request.members_size())
       return absl::InternalError(
           fmt::format("host {} has returned {} snapshots", host, reply.members_size()));
+    for (int index = 0; index < reply.members_size(); ++index)
+      SW_RETURN_IF_ERROR(
+          CheckOrderedCut(context_, volumes_[index], request.members(index), reply.members(index)));
     hold_microseconds_ = reply.hold_microseconds();
     return UpdateVolumes([&](pb::VolumeRecord& volume, Transaction& transaction) {
       const auto index = static_cast<int>(std::ranges::find(names_, volume.layout().name()) - names_.begin());
@@ -151,7 +158,8 @@ class SnapshotGroupCreation {
 
   absl::Status RecordMember(const pb::CreateSnapshotReply& cut, pb::VolumeRecord& volume,
                             Transaction& transaction) const {
-    RecordCut(volume, attempt_request_id_, cut, GetUnixMilliseconds());
+    if (WasRequestApplied(volume, group_request_id_)) return MakeEndedRequestError();
+    RecordCut(volume, attempt_request_id_, cut);
     const pb::SnapshotRecord* snapshot = FindSnapshotByRequest(volume, attempt_request_id_);
     if (snapshot == nullptr || IsSnapshotPending(*snapshot) ||
         snapshot->snapshot_id() != cut.description().snapshot_id())
@@ -170,6 +178,8 @@ class SnapshotGroupCreation {
       if (snapshot.request_id() == attempt_request_id_) snapshot.set_group_request_id(request_id);
     }
   }
+
+  static absl::Status MakeEndedRequestError() { return absl::AbortedError("the request has already ended"); }
 
   static absl::Status MakeOwnerChangeError(const pb::VolumeRecord& volume) {
     return absl::AbortedError(fmt::format("the owner of volume {} has changed", volume.layout().name()));

@@ -11,6 +11,7 @@
 #include "policy/clone_parents.h"
 #include "policy/ownership.h"
 #include "policy/snapshot_health.h"
+#include "protocol/snapshot_order.h"
 
 namespace sidewinder {
 namespace {
@@ -60,9 +61,10 @@ absl::Status AttemptCut(const ControllerContext& context, pb::SnapshotRecord sna
                       PrepareCut(context, std::move(snapshot), volume));
   SW_ASSIGN_OR_RETURN(const pb::CreateSnapshotReply cut,
                       context.nodes.CreateSnapshot(volume.owner_host(), request, kSnapshotCallTimeout));
+  SW_RETURN_IF_ERROR(CheckOrderedCut(context, volume, request, cut));
   const auto record_cut = [&](pb::VolumeRecord& current, Transaction& transaction) {
     const pb::SnapshotCatalog previous = current.catalog();
-    RecordCut(current, request.description().request_id(), cut, GetUnixMilliseconds());
+    RecordCut(current, request.description().request_id(), cut);
     AddSnapshotCreationEvents(context, previous, transaction);
     return absl::OkStatus();
   };
@@ -141,12 +143,26 @@ absl::StatusOr<pb::CreateSnapshotRequest> PrepareCut(const ControllerContext& co
   if (volume.owner_host().empty()) return absl::UnavailableError("no host has opened the volume");
   pb::CreateSnapshotRequest request;
   request.set_volume_id(volume.layout().volume_id());
-  pb::SnapshotDescription& description = *request.mutable_description();
-  description.set_name(snapshot.name());
-  description.set_is_hidden(snapshot.name().empty());
-  description.set_request_id(snapshot.request_id());
-  description.set_create_unix_microseconds(snapshot.created_unix_milliseconds() * 1000);
+  const pb::SnapshotOrder order = MakeCutOrder(volume, snapshot);
+  *request.mutable_description() = order.description();
+  request.set_signed_order(context.access.SignSnapshotOrder(volume.owner_host(), order));
   return request;
+}
+
+absl::Status CheckOrderedCut(const ControllerContext& context, const pb::VolumeRecord& volume,
+                             const pb::CreateSnapshotRequest& request, const pb::CreateSnapshotReply& cut) {
+  const SnapshotId snapshot_id = cut.description().snapshot_id();
+  if (GetSnapshotIdPrefix(snapshot_id) == request.description().snapshot_id()) return absl::OkStatus();
+  // A host of release 3.0.0 chooses the whole id. It is upgraded before the servers.
+  const bool has_upgraded_servers = context.cache.ReadIndex([&](const FleetIndex& index) {
+    return std::ranges::all_of(volume.layout().replicas(), [&](const pb::ReplicaLocation& replica) {
+      const pb::ServerRecord* server = index.topology().FindServer(replica.server());
+      return server == nullptr || server->registration().supports_snapshot_orders();
+    });
+  });
+  if (!has_upgraded_servers) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "host {} has returned snapshot_id={:016x}, which was not ordered", volume.owner_host(), snapshot_id));
 }
 
 void AddSnapshotCreationEvents(const ControllerContext& context, const pb::SnapshotCatalog& previous,

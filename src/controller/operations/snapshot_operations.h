@@ -30,6 +30,9 @@ absl::Status StoreSnapshotRequest(const ControllerContext& context, const pb::ad
 // `volume`.
 absl::StatusOr<pb::CreateSnapshotRequest> PrepareCut(const ControllerContext& context,
                                                      pb::SnapshotRecord snapshot, pb::VolumeRecord& volume);
+// Refuses an owner's reply that names another id than `request` has ordered.
+absl::Status CheckOrderedCut(const ControllerContext& context, const pb::VolumeRecord& volume,
+                             const pb::CreateSnapshotRequest& request, const pb::CreateSnapshotReply& cut);
 absl::StatusOr<pb::admin::Snapshot> DescribeNamedSnapshot(const ControllerContext& context,
                                                           const pb::VolumeRecord& volume,
                                                           const std::string& name);

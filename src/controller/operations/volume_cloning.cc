@@ -33,9 +33,9 @@ absl::Status CheckCloneSize(const CloneVolumeRequest& request, uint64_t source_s
                   source_size_bytes));
 }
 
-int CountCloneReplicas(const FleetIndex& index, SnapshotId snapshot_id, const pb::ReplicaLocation& location) {
+int CountCloneReplicas(const FleetIndex& index, SnapshotId content_id, const pb::ReplicaLocation& location) {
   return std::ranges::count_if(index.ListServerVolumes(location.server()), [&](const SharedVolume& volume) {
-    return volume->origin_snapshot_id() == snapshot_id &&
+    return volume->origin_snapshot_id() == content_id &&
            std::ranges::count(ListKeptReplicas(*volume), location.disk_id(), &pb::ReplicaLocation::disk_id) >
                0;
   });
@@ -53,8 +53,9 @@ std::vector<CloneParent> RankCloneParents(const ControllerContext& context, cons
   constexpr size_t kSampleSize = 12;
   const Topology& topology = index.topology();
   const Placer placer(topology, context.policy.overcommit_ratio, GetThreadRandom());
+  const SnapshotId content_id = GetContentId(volume, snapshot);
   std::vector<CloneParent> sources = ListCloneParents(
-      volume, snapshot, index.ListVolumesByPrefix(MakeCopyVolumePrefix(snapshot.snapshot_id())), topology);
+      volume, snapshot, index.ListVolumesByPrefix(MakeCopyVolumePrefix(content_id)), topology);
   if (sources.size() > kMaxReplicaCount) std::ranges::shuffle(sources, GetThreadRandom());
   absl::flat_hash_map<DiskId, std::array<int, 6>> ranks;
   for (const CloneParent& source : sources) {
@@ -62,7 +63,7 @@ std::vector<CloneParent> RankCloneParents(const ControllerContext& context, cons
     const pb::ServerRecord& server = *topology.FindServer(replica.server());
     const pb::DiskReport& disk = topology.GetDiskReport(replica);
     const int clone_count =
-        ranks.size() < kSampleSize ? CountCloneReplicas(index, snapshot.snapshot_id(), replica) : INT_MAX;
+        ranks.size() < kSampleSize ? CountCloneReplicas(index, content_id, replica) : INT_MAX;
     ranks[replica.disk_id()] = {IsDiskTooFull(disk),
                                 IsDiskDraining(server, replica.disk_id()),
                                 replica.retiring(),
@@ -136,6 +137,7 @@ absl::StatusOr<pb::VolumeRecord> CloneSnapshot(const ControllerContext& context,
                                                const CloneVolumeRequest& request,
                                                const pb::VolumeRecord& source,
                                                const pb::SnapshotRecord& snapshot) {
+  SW_RETURN_IF_ERROR(ValidateVolumeSize(snapshot.size_bytes()));  // Release 3.0.0 recorded any size.
   SW_RETURN_IF_ERROR(CheckCloneSize(request, snapshot.size_bytes()));
   const int replica_count =
       request.replica_count() != 0 ? request.replica_count() : GetReplicaCount(source.layout());
@@ -160,7 +162,7 @@ absl::StatusOr<pb::VolumeRecord> CloneSnapshot(const ControllerContext& context,
   return CommitVolume(
       context, layout, request.request_id(),
       {.kind = "volume_created", .volume = request.name(), .detail = detail, .actor = context.actor},
-      /*has_data=*/true, snapshot.snapshot_id());
+      /*has_data=*/true, GetContentId(source, snapshot));
 }
 
 absl::StatusOr<pb::VolumeRecord> CloneRequestedSource(const ControllerContext& context,

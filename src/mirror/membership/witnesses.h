@@ -4,6 +4,7 @@
 
 #include "base/types.h"
 #include "base/write_mark.h"
+#include "proto/snapshot.pb.h"
 #include "proto/volume.pb.h"
 
 // The two holders of a volume's membership record other than its replicas.
@@ -53,6 +54,9 @@ class ControlPlane {
   // Sets the clean flag, and stores `record`. If etcd holds a higher version, it takes only the later marks.
   // A record without members restores the flag that the grant of its generation had.
   virtual void ReportDetach(const pb::MembershipRecord& record, StatusCallback callback) = 0;
+  // Returns the signed order for further copies of a snapshot. NotFound if the volume's record lacks it.
+  virtual void FetchBackfillOrder(const pb::SnapshotDescription& snapshot,
+                                  ResultCallback<pb::BackfillOrder> callback) = 0;
 };
 
 }  // namespace sidewinder

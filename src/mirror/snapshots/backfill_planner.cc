@@ -44,7 +44,8 @@ void BackfillPlanner::AddPlan(const Replica& target, const Replica& source) {
     if (!IsReadableCopy(copy) || inventory_.IsDeleted(snapshot_id)) continue;
     const pb::SnapshotCopy* held = FindSnapshotCopy(inventory_.GetList(target), snapshot_id);
     if (held == nullptr) {
-      if (IsCompleteCopy(copy) && !cutter_.IsCutting(snapshot_id))
+      if (IsCompleteCopy(copy) && !cutter_.IsCutting(snapshot_id) &&
+          !inventory_.AreBackfillsPostponed(snapshot_id))
         missing_snapshots.push_back(&copy.description());
     } else if (IsReadableCopy(*held)) {
       shared_snapshots.push_back(&copy.description());

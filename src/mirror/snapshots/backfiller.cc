@@ -1,6 +1,7 @@
 #include "mirror/snapshots/backfiller.h"
 
 #include "base/coverage.h"
+#include "protocol/snapshot_order.h"
 
 namespace sidewinder {
 namespace {
@@ -33,7 +34,8 @@ void Backfiller::Advance() {
     backfill_.reset();
     RecordResult(*result);
   }
-  if (is_cutting_base_ || planned_state_ == GetState() || !context_.clock.CheckDeadline(retry_time_)) return;
+  if (is_awaiting_result_ || planned_state_ == GetState() || !context_.clock.CheckDeadline(retry_time_))
+    return;
   planned_state_ = StartStep() ? std::nullopt : std::optional(GetState());
 }
 
@@ -64,7 +66,10 @@ bool Backfiller::StartStep() {
   });
   if (plans.empty()) return false;
   // Failures rotate through the sources and targets.
-  const BackfillPlan& plan = plans[failure_count_ % plans.size()];
+  BackfillPlan& plan = plans[failure_count_ % plans.size()];
+  if (!plan.fill_offset && !EnsureOrder(plan)) return true;
+  if (context_.replicas.Find(plan.target_id)->open_state.reply().requires_snapshot_orders())
+    plan.description.set_signed_order(signed_order_);
   const bool needs_base = plan.base_snapshot_id == 0 && !plan.fill_offset && base_count_ < kMaxBaseCount &&
                           context_.replicas.Find(plan.source_id)->IsReadable();
   if (needs_base) {
@@ -79,13 +84,37 @@ bool Backfiller::StartStep() {
   return true;
 }
 
+bool Backfiller::EnsureOrder(const BackfillPlan& plan) {
+  const SnapshotId snapshot_id = plan.description.snapshot_id();
+  const auto requires_order = [](const Replica& replica) {
+    return replica.open_state.reply().requires_snapshot_orders();
+  };
+  if (snapshot_id == ordered_snapshot_id_ || context_.replicas.GetMask(requires_order) == 0) return true;
+  is_awaiting_result_ = true;
+  context_.environment.control_plane.FetchBackfillOrder(
+      plan.description, scope_.Bind([this, snapshot_id](const absl::StatusOr<pb::BackfillOrder>& order) {
+        if (absl::IsNotFound(order.status())) {
+          inventory_.PostponeBackfills(snapshot_id);
+          return RecordResult(absl::OkStatus());
+        }
+        if (!order.ok()) return RecordResult(order.status());
+        ordered_snapshot_id_ = snapshot_id;
+        signed_order_ = order->signed_order();
+        is_awaiting_result_ = false;
+        context_.clock.WakeNow();
+      }));
+  return false;
+}
+
 // The target then shares the data of its head with its snapshots, instead of storing it twice.
 void Backfiller::CutBase() {
   CountRareBranch("snapshot.base_cut");
   ++base_count_;
-  is_cutting_base_ = true;
+  is_awaiting_result_ = true;
   pb::SnapshotDescription description;
+  description.set_snapshot_id(kBackfillBaseIdPrefix);
   description.set_is_backfill_base(true);
+  description.set_signed_order(signed_order_);
   cutter_.CreateSnapshot(std::move(description),
                          scope_.Bind([this](const absl::StatusOr<pb::CreateSnapshotReply>& reply) {
                            RecordResult(reply.status());
@@ -93,10 +122,11 @@ void Backfiller::CutBase() {
 }
 
 void Backfiller::RecordResult(const absl::Status& status) {
-  is_cutting_base_ = false;
+  is_awaiting_result_ = false;
   context_.clock.WakeNow();
   error_ = status;
   if (status.ok()) return;
+  ordered_snapshot_id_ = 0;  // Its signer may have been revoked.
   if (absl::IsDataLoss(status) && !first_read_error_time_) first_read_error_time_ = context_.clock.GetTime();
   inventory_.RequestRefresh();
   retry_time_ =

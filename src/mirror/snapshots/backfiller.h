@@ -25,6 +25,8 @@ class Backfiller {
   // Returns false if nothing can start before the state changes.
   bool StartStep();
   void DeleteObsoleteCopies(const BackfillPlanner& planner);
+  // Returns false if a server requires an order for `plan`, and its request has been sent.
+  bool EnsureOrder(const BackfillPlan& plan);
   void CutBase();
   void RecordResult(const absl::Status& status);
 
@@ -33,7 +35,9 @@ class Backfiller {
   SnapshotCutter& cutter_;
   std::optional<State> planned_state_;  // Set while that state needs no step.
   std::optional<Backfill> backfill_;
-  bool is_cutting_base_ = false;
+  bool is_awaiting_result_ = false;  // Of a base's cut, or of a request for an order.
+  SnapshotId ordered_snapshot_id_ = 0;
+  std::string signed_order_;                            // For that snapshot.
   int failure_count_ = 0;                               // Since the last progress of a backfill.
   int base_count_ = 0;                                  // The bases cut since then.
   std::optional<MonotonicTime> first_read_error_time_;  // Of the error that blocks the backfills.

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "fmt/format.h"
 #include "protocol/messages.h"
+#include "protocol/snapshot_order.h"
 
 namespace sidewinder {
 namespace {
@@ -17,6 +18,10 @@ absl::Status MakeUnequalReplicasError() {
   return absl::UnavailableError("the volume's replicas are being reconciled, or none accepts writes");
 }
 
+absl::Status MakeInterruptedCutError() {
+  return absl::UnavailableError("a write or a connection failed during the snapshot");
+}
+
 }  // namespace
 
 void SnapshotCutter::CreateSnapshot(pb::SnapshotDescription description,
@@ -25,7 +30,6 @@ void SnapshotCutter::CreateSnapshot(pb::SnapshotDescription description,
   if (cuts_.size() >= kMaxCutCount)
     return callback(
         absl::UnavailableError(fmt::format("{} snapshots of the volume are waiting", kMaxCutCount)));
-  description.clear_snapshot_id();
   cuts_.push_back({std::move(description), std::move(callback), context_.clock.GetTime() + kCutTimeout});
   context_.clock.WakeNow();
 }
@@ -54,6 +58,10 @@ absl::Status SnapshotCutter::CheckPreconditions(const pb::SnapshotDescription& d
     return absl::FailedPreconditionError("the volume's replicas differ; scrub it with a replica to keep");
   if (context_.layout().revert_snapshot_id() != 0 && !description.is_backfill_base())
     return absl::FailedPreconditionError("the volume is being reverted");
+  if (description.size_bytes() != 0 && description.size_bytes() != context_.layout().size_bytes()) {
+    return absl::UnavailableError(fmt::format("the volume has size_bytes={}, but the snapshot's order has {}",
+                                              context_.layout().size_bytes(), description.size_bytes()));
+  }
   for (const Replica* replica : context_.replicas.Select(context_.replicas.GetMask(&Replica::IsReadable) &
                                                          ~inventory_.GetListedMask())) {
     return absl::FailedPreconditionError(
@@ -116,12 +124,29 @@ absl::Status SnapshotCutter::CheckImmediateCut() const {
 
 void SnapshotCutter::StartTentativeCut(pb::SnapshotDescription description,
                                        ResultCallback<pb::CreateSnapshotReply> callback) {
+  if (const absl::Status status = CheckPreconditions(description); !status.ok()) return callback(status);
   cuts_.push_back({.description = std::move(description),
                    .callback = std::move(callback),
                    .deadline = context_.environment.loop.GetTime() + kCutTimeout,
                    .decision = Decision::kTentative});
   StartCut(cuts_.back(), SelectRecipients());
   context_.clock.WakeNow();
+}
+
+absl::StatusOr<bool> SnapshotCutter::IsCutSealed(uint64_t request_id) const {
+  const auto cut = std::ranges::find_if(cuts_, [=](const Cut& other) {
+    return other.decision == Decision::kTentative && other.description.request_id() == request_id;
+  });
+  if (cut == cuts_.end()) return absl::AbortedError("the volume was resized or detached during the snapshot");
+  bool may_succeed = false;
+  for (const Copy& copy : cut->copies) {
+    const Replica* replica = FindIntactReplica(copy);
+    if (replica == nullptr) continue;
+    if (copy.state == CopyState::kSealed && !HasOutstandingWrites(*cut, *replica)) return true;
+    may_succeed = true;
+  }
+  if (may_succeed) return false;
+  return cut->error.ok() ? MakeInterruptedCutError() : cut->error;
 }
 
 void SnapshotCutter::DecideCut(uint64_t request_id, bool is_accepted) {
@@ -134,7 +159,12 @@ void SnapshotCutter::DecideCut(uint64_t request_id, bool is_accepted) {
 }
 
 void SnapshotCutter::StartCut(Cut& cut, ReplicaMask recipient_mask) {
-  cut.description.set_snapshot_id(std::max<SnapshotId>(context_.environment.loop.GenerateRandom(), 1));
+  // A controller before 3.1.0 sets no prefix.
+  const SnapshotId prefix = GetSnapshotIdPrefix(cut.description.snapshot_id());
+  const SnapshotId random_id = std::max<SnapshotId>(context_.environment.loop.GenerateRandom(), 1);
+  cut.description.set_snapshot_id(prefix == 0 ? random_id : prefix | (random_id & ~kSnapshotIdPrefixMask));
+  cut.signed_order = cut.description.signed_order();
+  cut.description.clear_signed_order();
   cut.description.set_size_bytes(context_.layout().size_bytes());
   cut.description.set_generation(context_.attach.fence().generation());
   cut.description.set_write_sequence(context_.writes.last_sequence());
@@ -143,9 +173,11 @@ void SnapshotCutter::StartCut(Cut& cut, ReplicaMask recipient_mask) {
 
 void SnapshotCutter::SendSeal(Cut& cut, Replica& replica) {
   Copy& copy = cut.copies.emplace_back(Copy{StreamHandle(replica), replica.write_failure_count()});
+  pb::SnapshotDescription request = cut.description;
+  if (replica.open_state.reply().requires_snapshot_orders()) request.set_signed_order(cut.signed_order);
   // It has the sequence of the next write, whose wait a server's report about it explains.
   replica.link.Send({.type = FrameType::kSeal, .sequence = context_.writes.last_sequence() + 1},
-                    SerializeMessage(cut.description),
+                    SerializeMessage(request),
                     scope_.Bind([this, &cut, &copy, &replica](const FrameHeader&, const Frame& reply) {
                       copy.state = IsSuccessful(reply) ? CopyState::kSealed : CopyState::kRejected;
                       cut.error.Update(GetSnapshotReplyStatus(replica.location().server(), reply));
@@ -153,22 +185,31 @@ void SnapshotCutter::SendSeal(Cut& cut, Replica& replica) {
                     }));
 }
 
+Replica* SnapshotCutter::FindIntactReplica(const Copy& copy) const {
+  Replica* replica = copy.stream.FindReplica(context_.replicas);
+  const bool is_intact = replica != nullptr && copy.state != CopyState::kRejected &&
+                         replica->write_failure_count() == copy.write_failure_count;
+  return is_intact ? replica : nullptr;
+}
+
+// An earlier write may still fail on `replica`, or a crash may remove it from the volume.
+bool SnapshotCutter::HasOutstandingWrites(const Cut& cut, const Replica& replica) const {
+  return write_path_.GetCompletedSequence() < cut.description.write_sequence() ||
+         replica.difference.trailing_write_count() > 0;
+}
+
 void SnapshotCutter::AdvanceCopy(Cut& cut, Copy& copy) {
   if (copy.state != CopyState::kSealed && copy.state != CopyState::kRejected) return;
   if (cut.decision == Decision::kTentative) return;
   const SnapshotId snapshot_id = cut.description.snapshot_id();
-  Replica* replica = copy.stream.FindReplica(context_.replicas);
-  if (replica == nullptr || copy.state == CopyState::kRejected || cut.decision == Decision::kRejected ||
-      replica->write_failure_count() != copy.write_failure_count) {
+  Replica* replica = FindIntactReplica(copy);
+  if (replica == nullptr || cut.decision == Decision::kRejected) {
     CountRareBranch("snapshot.copy_abandoned");
     copy.state = CopyState::kFailed;
-    cut.error.Update(absl::UnavailableError("a write or a connection failed during the snapshot"));
+    cut.error.Update(MakeInterruptedCutError());
     return inventory_.RequestRefresh();  // Backfiller deletes the copy.
   }
-  // Until then an earlier write may still fail here, or a crash may remove it from the volume.
-  if (write_path_.GetCompletedSequence() < cut.description.write_sequence() ||
-      replica->difference.trailing_write_count() > 0)
-    return context_.clock.WakeAfter(kCutPollInterval);
+  if (HasOutstandingWrites(cut, *replica)) return context_.clock.WakeAfter(kCutPollInterval);
   copy.state = CopyState::kConfirming;
   inventory_.SendRequest(*replica, MakeSnapshotRequest(pb::SetSnapshotRequest::CONFIRM, snapshot_id),
                          scope_.Bind([this, &cut, &copy](const absl::Status& status) {

@@ -15,13 +15,16 @@ class SnapshotCutter {
   SnapshotCutter(MirrorContext& context, const WritePath& write_path, SnapshotInventory& inventory)
       : context_(context), write_path_(write_path), inventory_(inventory) {}
 
-  // As HostService.CreateSnapshot. `callback` may run inside the call.
+  // As HostService.CreateSnapshot. `description` has the prefix of the id, and the order. `callback` may run
+  // inside the call.
   void CreateSnapshot(pb::SnapshotDescription description, ResultCallback<pb::CreateSnapshotReply> callback);
   // Returns Unavailable if a cut would have to wait, and FailedPrecondition if it would be refused.
   absl::Status CheckImmediateCut() const;
   // Cuts inside the call, and confirms no copy before DecideCut. Requires that CheckImmediateCut succeeds.
   void StartTentativeCut(pb::SnapshotDescription description,
                          ResultCallback<pb::CreateSnapshotReply> callback);
+  // Returns whether only the confirmation of a copy remains, or why the tentative cut has failed.
+  absl::StatusOr<bool> IsCutSealed(uint64_t request_id) const;
   // A rejection drops the cut's callback, and deletes its copies. Does nothing without such a tentative cut.
   void DecideCut(uint64_t request_id, bool is_accepted);
   void Advance();
@@ -46,6 +49,7 @@ class SnapshotCutter {
     std::list<Copy> copies;  // Empty until the cut.
     absl::Status error;      // Of the first copy that failed.
     Decision decision = Decision::kAccepted;
+    std::string signed_order;
   };
 
   // These three return true once the cut is finished.
@@ -57,6 +61,9 @@ class SnapshotCutter {
   ReplicaMask SelectRecipients() const;
   void StartCut(Cut& cut, ReplicaMask recipient_mask);
   void SendSeal(Cut& cut, Replica& replica);
+  // Returns null if the copy can no longer be confirmed.
+  Replica* FindIntactReplica(const Copy& copy) const;
+  bool HasOutstandingWrites(const Cut& cut, const Replica& replica) const;
   void AdvanceCopy(Cut& cut, Copy& copy);
 
   MirrorContext& context_;

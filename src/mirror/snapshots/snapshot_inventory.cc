@@ -8,6 +8,7 @@ namespace sidewinder {
 namespace {
 
 constexpr Duration kSnapshotListInterval = 10s;
+constexpr Duration kBackfillPostponement = 30s;
 
 }  // namespace
 
@@ -102,6 +103,17 @@ const pb::SnapshotList& SnapshotInventory::GetList(const Replica& replica) const
 
 bool SnapshotInventory::IsDeleted(SnapshotId snapshot_id) const {
   return std::ranges::count(context_.layout().deleted_snapshot_ids(), snapshot_id) > 0;
+}
+
+void SnapshotInventory::PostponeBackfills(SnapshotId snapshot_id) {
+  const MonotonicTime current_time = context_.clock.GetTime();
+  std::erase_if(backfill_retry_times_, [=](const auto& entry) { return entry.second <= current_time; });
+  backfill_retry_times_[snapshot_id] = current_time + kBackfillPostponement;
+}
+
+bool SnapshotInventory::AreBackfillsPostponed(SnapshotId snapshot_id) const {
+  const auto entry = backfill_retry_times_.find(snapshot_id);
+  return entry != backfill_retry_times_.end() && context_.clock.GetTime() < entry->second;
 }
 
 ReplicaMask SnapshotInventory::GetHolderMask(SnapshotId snapshot_id) const {

@@ -60,6 +60,9 @@ class SnapshotInventory {
   // The snapshots with a holder, backfill bases included. The pointers are valid until the next reply.
   std::map<SnapshotId, const pb::SnapshotDescription*> ListSnapshots() const;
   bool IsDeleted(SnapshotId snapshot_id) const;
+  // For a copy that no controller knows, which must not hold up the backfills of other snapshots.
+  void PostponeBackfills(SnapshotId snapshot_id);
+  bool AreBackfillsPostponed(SnapshotId snapshot_id) const;
 
   // Notes what a read has found. It applies to each snapshot of the replica, since any may share the sectors.
   void RecordDamage(const Replica& replica, const std::vector<ByteRange>& ranges);
@@ -83,6 +86,7 @@ class SnapshotInventory {
   MirrorContext& context_;
   std::array<Entry, kMaxReplicaCount> entries_;  // By slot.
   std::map<SnapshotKey, RangeSet> damage_;
+  std::map<SnapshotId, MonotonicTime> backfill_retry_times_;
   bool is_unused_ = true;
   uint64_t version_ = 0;
   CallbackScope scope_;

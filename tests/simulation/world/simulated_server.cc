@@ -457,6 +457,7 @@ pb::ServerRegistration SimulatedServer::GetRegistration() const {
   registration.set_start_unix_microseconds(start_time_ / 1us);
   registration.set_name(name());
   registration.set_supports_snapshots(true);
+  registration.set_supports_snapshot_orders(true);
   registration.set_supports_quorum(true);
   registration.set_data_address(GetAddress());
   registration.set_control_address(GetAddress());

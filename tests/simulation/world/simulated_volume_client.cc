@@ -1,5 +1,6 @@
 #include "tests/simulation/world/simulated_volume_client.h"
 
+#include "tests/simulation/world/unsigned_grants.h"
 #include "tests/simulation/world/world.h"
 
 namespace sidewinder {
@@ -44,6 +45,19 @@ void SimulatedVolumeClient::ReportDetach(const pb::MembershipRecord& record, Sta
   pb::ReportRecordRequest request;
   *request.mutable_record() = record;
   CallController(&NodeRequestHandler::ReportDetach, request, std::move(callback));
+}
+
+void SimulatedVolumeClient::FetchBackfillOrder(const pb::SnapshotDescription& snapshot,
+                                               ResultCallback<pb::BackfillOrder> callback) {
+  if (!world_.config().controller_manages_snapshots) {
+    pb::BackfillOrder order;
+    order.set_signed_order(MakeUnsignedOrder(state_file_.content().assignment().layout().volume_id(),
+                                             snapshot, /*is_backfill=*/true));
+    return host_.loop().Post([order, callback = std::move(callback)]() mutable { callback(order); });
+  }
+  pb::BackfillOrderRequest request;
+  request.set_snapshot_id(snapshot.snapshot_id());
+  CallController(&NodeRequestHandler::FetchBackfillOrder, request, std::move(callback));
 }
 
 void SimulatedVolumeClient::RequestHandover(StatusCallback callback) {

@@ -6,8 +6,20 @@
 #include "base/coverage.h"
 #include "base/status_macros.h"
 #include "policy/layout_changes.h"
+#include "protocol/snapshot_order.h"
+#include "tests/simulation/world/unsigned_grants.h"
 
 namespace sidewinder {
+
+pb::CreateSnapshotRequest MakeOrderedRequest(const pb::VolumeLayout& layout, uint64_t request_id) {
+  pb::CreateSnapshotRequest request;
+  pb::SnapshotDescription& description = *request.mutable_description();
+  description.set_request_id(request_id);
+  description.set_snapshot_id(MakeSnapshotIdPrefix(layout.volume_id(), request_id));
+  description.set_size_bytes(layout.size_bytes());
+  request.set_signed_order(MakeUnsignedOrder(layout.volume_id(), description, /*is_backfill=*/false));
+  return request;
+}
 
 const SnapshotTracker::Request& SnapshotTracker::StartSnapshot() {
   Request& request = requests_.emplace_back();
@@ -26,10 +38,9 @@ const SnapshotTracker::Request& SnapshotTracker::StartSnapshot() {
 void SnapshotTracker::SendRequest(uint64_t request_id, ResultCallback<pb::CreateSnapshotReply> callback) {
   SimulatedAttachment* owner = world_.FindOwner(volume_id_);
   if (owner == nullptr || owner->host().loop().IsPaused()) return;
-  pb::CreateSnapshotRequest message;
-  message.mutable_description()->set_request_id(request_id);
   spdlog::info("{} starts snapshot request_id={}", owner->GetLabel(), request_id);
-  owner->product().CreateSnapshot(message, std::move(callback));
+  owner->product().CreateSnapshot(MakeOrderedRequest(owner->product().assignment().layout(), request_id),
+                                  std::move(callback));
 }
 
 void SnapshotTracker::FinishRequest(Request& request, absl::StatusOr<pb::CreateSnapshotReply> reply) {

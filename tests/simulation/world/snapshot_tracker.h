@@ -6,6 +6,9 @@
 
 namespace sidewinder {
 
+// What a controller would send to the owner, for a snapshot that etcd does not record.
+pb::CreateSnapshotRequest MakeOrderedRequest(const pb::VolumeLayout& layout, uint64_t request_id);
+
 // Makes a controller's calls about the snapshots of one volume directly, and checks their copies.
 //
 // A snapshot must equal one atomic read of the whole volume between its request and its reply. All copies of

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/types.h"
 #include "controller/grant_keys.h"
 
 namespace sidewinder {
@@ -8,6 +9,16 @@ namespace sidewinder {
 inline std::optional<pb::AccessGrant> ParseUnsignedGrant(const std::string& bytes) {
   pb::AccessGrant grant;
   return !bytes.empty() && grant.ParseFromString(bytes) ? std::optional(grant) : std::nullopt;
+}
+
+inline std::string MakeUnsignedOrder(VolumeId volume_id, const pb::SnapshotDescription& description,
+                                     bool is_backfill) {
+  pb::AccessGrant content;
+  pb::SnapshotOrder& order = *content.mutable_snapshot_order();
+  order.set_volume_id(volume_id);
+  *order.mutable_description() = description;
+  order.set_is_backfill(is_backfill);
+  return content.SerializeAsString();
 }
 
 class UnsignedGrantKeys final : public GrantKeys {

@@ -32,6 +32,8 @@ struct MockClient : ControlPlane, MigrationClient {
   MOCK_METHOD(void, FetchRecord, (uint64_t, ResultCallback<pb::MembershipRecord>), (override));
   MOCK_METHOD(void, ReportRecord, (const pb::MembershipRecord&, StatusCallback), (override));
   MOCK_METHOD(void, ReportDetach, (const pb::MembershipRecord&, StatusCallback), (override));
+  MOCK_METHOD(void, FetchBackfillOrder, (const pb::SnapshotDescription&, ResultCallback<pb::BackfillOrder>),
+              (override));
   MOCK_METHOD(void, ReadFromOwner, (std::span<const ByteRange>, ResultCallback<BufferList>), (override));
   MOCK_METHOD(void, ExchangePeerState, (pb::PeerState, ResultCallback<pb::PeerState>), (override));
   MOCK_METHOD(void, RequestHandover, (StatusCallback), (override));

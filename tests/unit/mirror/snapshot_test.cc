@@ -191,8 +191,8 @@ TEST_F(SnapshotScenario, SealThatIsAppliedAfterTheNextOpenIsDeleted) {
 }
 
 TEST_F(SnapshotScenario, RepeatedRequestReturnsTheSameSnapshot) {
-  pb::CreateSnapshotRequest request;
-  request.mutable_description()->set_request_id(99);
+  const pb::CreateSnapshotRequest request =
+      MakeOrderedRequest(world_.GetVolumeRecord(kVolumeId).layout(), 99);
   std::vector<SnapshotId> snapshot_ids;
   const auto send_request = [&] {
     world_.FindOwner(kVolumeId)->product().CreateSnapshot(request, [&](const auto& reply) {
@@ -304,9 +304,9 @@ TEST_F(SnapshotScenario, RevertSurvivesHostPowerLossAndKeepsLaterSnapshots) {
 TEST_F(SnapshotScenario, TentativeCutHoldsRepliesAndIsDeletedIfRejected) {
   Write();
   Attachment& attachment = world_.FindOwner(kVolumeId)->product();
-  pb::SnapshotDescription description;
-  description.set_request_id(7);
-  ASSERT_EQ(attachment.StartTentativeCut(description, 64ms, [](auto) { ADD_FAILURE(); }), absl::OkStatus());
+  ASSERT_EQ(attachment.StartTentativeCut(MakeOrderedRequest(attachment.assignment().layout(), 7), 64ms,
+                                         [](auto) { ADD_FAILURE(); }),
+            absl::OkStatus());
   const MonotonicTime start_time = world_.scheduler().GetTime();
   Write();
   EXPECT_GE(world_.scheduler().GetTime() - start_time, 64ms);

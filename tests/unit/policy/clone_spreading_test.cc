@@ -12,8 +12,10 @@ class CopyVolumeDeletionTest : public testing::Test {
 
   CopyVolumeDeletionTest() {
     source_.mutable_catalog()->add_snapshots()->set_snapshot_id(kSnapshotId);
-    copy_.mutable_layout()->set_name(MakeCopyVolumePrefix(kSnapshotId) + "0");
+    copy_.mutable_layout()->set_name(MakeCopyVolumePrefix(GetSourceContentId()) + "0");
   }
+
+  SnapshotId GetSourceContentId() const { return GetContentId(source_, source_.catalog().snapshots(0)); }
 
   std::vector<std::string> ListDeletedNames(int clone_count, Duration age) const {
     FleetSnapshot fleet = MakeTestFleet(2);
@@ -21,7 +23,7 @@ class CopyVolumeDeletionTest : public testing::Test {
       fleet.volumes.push_back(std::make_shared<pb::VolumeRecord>(volume));
     for (int index = 0; index < clone_count; ++index) {
       pb::VolumeRecord clone = MakeTestVolume(2 + index);
-      clone.set_origin_snapshot_id(kSnapshotId);
+      clone.set_origin_snapshot_id(GetSourceContentId());
       fleet.volumes.push_back(std::make_shared<pb::VolumeRecord>(clone));
     }
     std::vector<std::string> names;
@@ -39,6 +41,11 @@ TEST_F(CopyVolumeDeletionTest, ExpiresAfterOneDayWithAtMostTwelveClones) {
   EXPECT_THAT(ListDeletedNames(0, 23h), testing::IsEmpty());
   EXPECT_THAT(ListDeletedNames(13, 25h), testing::IsEmpty());
   EXPECT_THAT(ListDeletedNames(12, 25h), testing::ElementsAre(copy_.layout().name()));
+}
+
+TEST_F(CopyVolumeDeletionTest, IsNotKeptForAnotherVolumesSnapshotWithTheSameId) {
+  source_.mutable_layout()->set_volume_id(99);
+  EXPECT_THAT(ListDeletedNames(0, 0s), testing::ElementsAre(copy_.layout().name()));
 }
 
 TEST_F(CopyVolumeDeletionTest, IsDeletedOnceEveryReplicaIsLost) {

@@ -7,6 +7,8 @@
 #include "policy/replica_loss.h"
 #include "policy/snapshot_copies.h"
 #include "policy/snapshot_health.h"
+#include "policy/unknown_cuts.h"
+#include "protocol/snapshot_order.h"
 #include "tests/unit/policy/test_fleet.h"
 
 namespace sidewinder {
@@ -35,6 +37,7 @@ class SnapshotCatalogTest : public testing::Test {
     description.set_snapshot_id(snapshot_id);
     description.set_name("s" + std::to_string(snapshot_id));
     description.set_request_id(100 + snapshot_id);
+    description.set_size_bytes(volume_.layout().size_bytes());
     description.set_generation(volume_.generation());
     description.set_create_unix_microseconds((kTestTime + snapshot_id) * 1000);
     return description;
@@ -58,14 +61,14 @@ class SnapshotCatalogTest : public testing::Test {
 
   void ReconcileCatalog() {
     for (const auto& replica : volume_.layout().replicas()) listings_.try_emplace(replica.replica_id());
-    ApplySnapshotListings(volume_, listings_, kTestTime);
+    ApplySnapshotListings(volume_, listings_);
   }
 
   void AddSnapshot(SnapshotId snapshot_id, const std::vector<ReplicaId>& holder_ids) {
     pb::CreateSnapshotReply cut;
     *cut.mutable_description() = DescribeCut(snapshot_id);
     ASSERT_TRUE(BeginSnapshot(volume_, cut.description().name(), 100 + snapshot_id, kTestTime).ok());
-    RecordCut(volume_, 100 + snapshot_id, cut, kTestTime);
+    RecordCut(volume_, 100 + snapshot_id, cut);
     for (const ReplicaId replica_id : holder_ids) StoreCopy(replica_id, cut.description());
     ReconcileCatalog();
   }
@@ -96,6 +99,26 @@ class SnapshotCatalogTest : public testing::Test {
     return names;
   }
 
+  std::set<SnapshotId> ListUnusedCopies() const {
+    std::set<SnapshotId> snapshot_ids;
+    for (const auto& [replica_id, stored] : listings_) {
+      for (const pb::SnapshotCopy& copy : stored.snapshots()) {
+        if (IsCopyUnused(volume_, copy)) snapshot_ids.insert(copy.description().snapshot_id());
+      }
+    }
+    return snapshot_ids;
+  }
+
+  // Verifies `volume_` as after a restore of etcd, in which the servers of `replica_ids` answer.
+  void VerifyRestoredVolume(const std::vector<ReplicaId>& replica_ids) {
+    FoundVolume found;
+    for (const ReplicaId replica_id : replica_ids)
+      found.replicas[replica_id].snapshots = listings_[replica_id].snapshots();
+    const pb::VolumeRecord stored = volume_;
+    volume_.mutable_layout()->set_verification_id(stored.layout().verification_id() + 1);
+    AdoptSnapshots(stored, found, volume_, kTestTime);
+  }
+
   std::string GetRefusal(double overcommit_ratio = 2) {
     pb::VolumeRecord volume = volume_;
     EXPECT_TRUE(BeginSnapshot(volume, "new", 99, kTestTime).ok());
@@ -119,12 +142,14 @@ TEST_F(SnapshotCatalogTest, CutOfASupersededOwnerIsDeleted) {
   *cut.mutable_description() = DescribeCut(1);
   ASSERT_TRUE(BeginSnapshot(volume_, "s1", 101, kTestTime).ok());
   AttachTestHost(volume_, "host0");
-  RecordCut(volume_, 101, cut, kTestTime);
-  EXPECT_THAT(volume_.layout().deleted_snapshot_ids(), ElementsAre(1));
+  RecordCut(volume_, 101, cut);
+  StoreCopy(1, cut.description());
+  ReconcileCatalog();
+  EXPECT_THAT(ListUnusedCopies(), ElementsAre(1));
   EXPECT_TRUE(IsSnapshotPending(*FindSnapshotByRequest(volume_, 101)));
 }
 
-TEST_F(SnapshotCatalogTest, UnknownCopyIsAdoptedUnlessItsRequestHasEnded) {
+TEST_F(SnapshotCatalogTest, RestoreAdoptsUnknownCopyUnlessItsRequestHasEnded) {
   AddSnapshot(1, {1, 2});
   ASSERT_TRUE(BeginSnapshot(volume_, "s2", 102, kTestTime).ok());
   RemoveSnapshotsIf(volume_, IsSnapshotPending, kTestTime);
@@ -135,9 +160,115 @@ TEST_F(SnapshotCatalogTest, UnknownCopyIsAdoptedUnlessItsRequestHasEnded) {
   for (const auto& description : {DescribeCut(2), DescribeCut(4), second_cut, same_name})
     StoreCopy(1, description);
   EXPECT_EQ(ListOutdatedCatalogs(GetFleet(), kTestTime).size(), 1);
-  ReconcileCatalog();
+  VerifyRestoredVolume({1, 2});
   EXPECT_THAT(ListNames(), ElementsAre("s1-0000000000000001", "s4", "s1"));
-  EXPECT_THAT(volume_.layout().deleted_snapshot_ids(), testing::UnorderedElementsAre(2, 8));
+  EXPECT_THAT(ListUnusedCopies(), ElementsAre(2, 8));
+}
+
+TEST_F(SnapshotCatalogTest, UnorderedCopyIsNeitherListedNorDeletedWithoutARestore) {
+  AddSnapshot(1, {1, 2});
+  pb::SnapshotDescription same_name = DescribeCut(16);
+  same_name.set_name("s1");
+  StoreCopy(1, same_name);
+  ReconcileCatalog();
+  EXPECT_THAT(ListNames(), ElementsAre("s1"));
+  EXPECT_EQ(FindSnapshotByName(volume_, "s1").value()->snapshot_id(), 1);
+  EXPECT_THAT(ListUnusedCopies(), testing::IsEmpty());
+  EXPECT_THAT(ListOutdatedCatalogs(GetFleet(), kTestTime), testing::IsEmpty());
+  EXPECT_TRUE(absl::IsNotFound(MakeBackfillOrder(volume_, 16).status()));
+}
+
+TEST_F(SnapshotCatalogTest, HiddenCopiesAreDeletedWithoutGrowingTheLayout) {
+  for (SnapshotId snapshot_id = 1; snapshot_id <= 2000; ++snapshot_id) {
+    pb::SnapshotDescription hidden = DescribeCut(snapshot_id);
+    hidden.set_is_hidden(true);
+    StoreCopy(1, hidden);
+  }
+  ReconcileCatalog();
+  EXPECT_EQ(ListUnusedCopies().size(), 2000);
+  EXPECT_THAT(volume_.layout().deleted_snapshot_ids(), testing::IsEmpty());
+  EXPECT_EQ(ListOutdatedCatalogs(GetFleet(), kTestTime).size(), 1);
+}
+
+TEST_F(SnapshotCatalogTest, CutWithAnotherSizeIsNotRecorded) {
+  ASSERT_TRUE(BeginSnapshot(volume_, "s1", 101, kTestTime).ok());
+  for (const uint64_t size_bytes : {0, 1, 512, 513}) {
+    pb::CreateSnapshotReply cut;
+    *cut.mutable_description() = DescribeCut(1);
+    cut.mutable_description()->set_size_bytes(size_bytes);
+    RecordCut(volume_, 101, cut);
+    EXPECT_THAT(ListNames(), testing::IsEmpty()) << size_bytes;
+  }
+}
+
+TEST_F(SnapshotCatalogTest, CutOfAFailedRequestStaysDeletedAfterManyOthers) {
+  for (uint64_t request_id = 101; request_id < 200; ++request_id) {
+    ASSERT_TRUE(BeginSnapshot(volume_, "s1", request_id, kTestTime + 1).ok());
+    RemoveSnapshotsIf(volume_, IsSnapshotPending, kTestTime + 1);
+  }
+  StoreCopy(1, DescribeCut(1));
+  ReconcileCatalog();
+  EXPECT_THAT(ListNames(), testing::IsEmpty());
+  EXPECT_THAT(ListUnusedCopies(), ElementsAre(1));
+}
+
+TEST_F(SnapshotCatalogTest, RestoreListsAMemberOfAGroupThatTheBackupHides) {
+  AddSnapshot(1, {1, 2});
+  volume_.mutable_catalog()->mutable_snapshots(0)->set_group_request_id(9);
+  VerifyRestoredVolume({1, 2});
+  EXPECT_THAT(ListNames(), ElementsAre("s1"));
+}
+
+TEST_F(SnapshotCatalogTest, ReplicaThatARestoreHasMissedStillAddsItsSnapshots) {
+  pb::SnapshotDescription second_cut = DescribeCut(1);
+  second_cut.set_snapshot_id(8);
+  StoreCopy(1, DescribeCut(1));
+  for (const auto& description : {DescribeCut(2), second_cut}) StoreCopy(2, description);
+  VerifyRestoredVolume({1});
+  ASSERT_TRUE(BeginSnapshot(volume_, "later", 99, kTestTime + 100).ok());
+  RemoveSnapshotsIf(volume_, IsSnapshotPending, kTestTime + 100);
+  ReconcileCatalog();
+  EXPECT_THAT(ListNames(), ElementsAre("s1", "s1-0000000000000008", "s2"));
+  StoreCopy(2, DescribeCut(200));
+  ReconcileCatalog();
+  EXPECT_EQ(ListNames().size(), 3);
+}
+
+TEST_F(SnapshotCatalogTest, RestoreDropsADeletedSnapshotOnceItsLastHolderAnswers) {
+  AddSnapshot(1, {1, 2});
+  listings_.clear();
+  VerifyRestoredVolume({1});
+  EXPECT_THAT(ListNames(), ElementsAre("s1"));
+  ReconcileCatalog();
+  EXPECT_THAT(ListNames(), testing::IsEmpty());
+}
+
+TEST_F(SnapshotCatalogTest, RestoreAdoptsNothingFromAReplicaThatWasLostBefore) {
+  AddSnapshot(1, {1, 2});
+  StoreCopy(2, DescribeCut(2));
+  volume_.mutable_layout()->add_lost_replica_ids(2);
+  VerifyRestoredVolume({1, 2});
+  EXPECT_THAT(ListNames(), ElementsAre("s1"));
+}
+
+TEST_F(SnapshotCatalogTest, OrderPermitsOnlyItsOwnCopies) {
+  AddSnapshot(1, {1, 2});
+  ASSERT_TRUE(BeginSnapshot(volume_, "new", 99, kTestTime).ok());
+  const pb::SnapshotOrder cut_order = MakeCutOrder(volume_, *FindSnapshotByRequest(volume_, 99));
+  const pb::SnapshotOrder backfill_order = MakeBackfillOrder(volume_, 1).value();
+  pb::SnapshotDescription requested = DescribeCut(1);
+  requested.set_name("forged");
+  requested.set_size_bytes(1);
+  EXPECT_FALSE(ApplySnapshotOrder(cut_order, requested, CopyCreation::kSeal).ok());
+  EXPECT_FALSE(ApplySnapshotOrder(backfill_order, requested, CopyCreation::kSeal).ok());
+  EXPECT_EQ(ApplySnapshotOrder(backfill_order, requested, CopyCreation::kFill).value().name(), "s1");
+  requested.set_snapshot_id(cut_order.description().snapshot_id() | 5);
+  EXPECT_FALSE(ApplySnapshotOrder(cut_order, requested, CopyCreation::kFill).ok());
+  EXPECT_FALSE(ApplySnapshotOrder(backfill_order, requested, CopyCreation::kFill).ok());
+  const pb::SnapshotDescription stored =
+      ApplySnapshotOrder(cut_order, requested, CopyCreation::kSeal).value();
+  EXPECT_EQ(stored.name(), "new");
+  EXPECT_EQ(stored.size_bytes(), volume_.layout().size_bytes());
 }
 
 TEST_F(SnapshotCatalogTest, TombstoneStaysUntilEveryReplicaLacksTheCopy) {
@@ -157,8 +288,8 @@ TEST_F(SnapshotCatalogTest, RecordIsBoundedAndNoDeletionIsRefused) {
     pb::CreateSnapshotReply cut;
     *cut.mutable_description() = DescribeCut(index);
     for (const ReplicaId replica_id : {1, 2}) cut.add_confirmed_replica_ids(replica_id);
-    ASSERT_TRUE(BeginSnapshot(volume_, prefix + std::to_string(index), index, kTestTime).ok());
-    RecordCut(volume_, index, cut, kTestTime);
+    ASSERT_TRUE(BeginSnapshot(volume_, prefix + std::to_string(index), 100 + index, kTestTime).ok());
+    RecordCut(volume_, 100 + index, cut);
   }
   EXPECT_LT(volume_.ByteSizeLong(), 32 * kKiB);
   for (int index = 1; index <= kMaxSnapshotCount; ++index) {
