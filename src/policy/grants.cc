@@ -197,6 +197,7 @@ pb::AccessGrant MakeAccessGrant(const pb::VolumeRecord& volume) {
   grant.set_is_repair(volume.is_repair());
   grant.set_standby_host(volume.standby_host());
   grant.set_size_bytes(volume.layout().size_bytes());
+  grant.set_read_only_bytes(volume.layout().export_source().size_bytes());
   AddGuestHostsToGrant(volume, grant);
   return grant;
 }

@@ -192,7 +192,10 @@ void DiskConnection::HandleOpen(const Frame& request) {
         stream_.reset();
         SendStatus(header, reply.status());
       });
-  stream_ = std::make_unique<Stream>(disk_, *replica,
+  // A replacement is no clone. It is filled by writes, and its space is reserved.
+  ReadOnlyRange read_only_range(
+      guard_.grant() && replica->metadata().has_origin() ? guard_.grant()->read_only_bytes() : 0);
+  stream_ = std::make_unique<Stream>(disk_, *replica, std::move(read_only_range),
                                      [this](const FrameHeader& request, absl::StatusOr<Buffer> payload) {
                                        if (request.type == FrameType::kSeal)
                                          sealing_ids_.erase(sealing_ids_.begin());

@@ -83,9 +83,10 @@ LocalReplica::LocalReplica(Store& store, GenerationStore& generations, IntentLis
       std::max(metadata_.revoked_generation(), generations.LoadRevokedGeneration(id)));
   const WriteMark server_mark = is_new ? WriteMark{} : generations.LoadMark(id);
   has_server_mark_ = server_mark.mount_id != 0;
-  if (!metadata_.rolled_back() && !IsMarkCovered(server_mark, store.GetMountHistory())) {
+  if (!HasProvenRollback() && !IsMarkCovered(server_mark, store.GetMountHistory())) {
     CountRareBranch("replica.flagged_by_own_mark");
     metadata_.set_rolled_back(true);
+    metadata_.clear_is_rollback_unproven();
     StoreMetadata([](const absl::Status&) {});  // The mark can disappear, or become older than the history.
   }
 }
@@ -337,7 +338,10 @@ void LocalReplica::StoreRecord(const pb::StoreRecordRequest& request, StatusCall
     }
     *metadata_.mutable_record() = request.record();
   }
-  if (request.rolled_back()) metadata_.set_rolled_back(true);
+  if (request.rolled_back() && !metadata_.rolled_back()) {
+    metadata_.set_rolled_back(true);
+    metadata_.set_is_rollback_unproven(true);
+  }
   // The host that confirmed a tracker may have trusted this replica's intent.
   if (request.rolled_back()) write_trackers_.Clear();
   StoreMetadata(std::move(callback));
@@ -417,6 +421,7 @@ bool LocalReplica::IsChecked(WriteMark lost_mark) const {
 }
 
 void LocalReplica::RecordLostMark(WriteMark lost_mark, StatusCallback callback) {
+  metadata_.clear_is_rollback_unproven();
   if (!IsChecked(lost_mark)) {
     // A host has checked the disk since that mark, and stored a write or a record. But this may be another
     // old copy, which only the mark of the last acknowledged write can tell.

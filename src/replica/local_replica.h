@@ -43,6 +43,8 @@ class LocalReplica {
   void RecordWrite(ByteRange range, uint64_t sequence);
   // Must precede its acknowledgement.
   void RecordWriteSuccess();
+  // True if the server or a controller has found that the disk lacks writes, so that no snapshot is usable.
+  bool HasProvenRollback() const { return metadata_.rolled_back() && !metadata_.is_rollback_unproven(); }
   bool IsOpen() const { return is_open_; }
   // True if no host has or awaits a stream, and none needs to compare its write marks with this mount any
   // more.

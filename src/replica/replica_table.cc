@@ -40,7 +40,10 @@ absl::Status ReplicaTable::LoadReplica(ReplicaId replica_id, bool is_new) {
   if (!metadata.ParseFromString(store_.GetMetadata(replica_id))) {
     return absl::DataLossError(fmt::format("the metadata of replica_id={:016x} is malformed", replica_id));
   }
-  if (store_.HasLostWrites(replica_id)) metadata.set_rolled_back(true);
+  if (store_.HasLostWrites(replica_id)) {
+    metadata.set_rolled_back(true);
+    metadata.clear_is_rollback_unproven();
+  }
   if (store_.MayLackLastWrites(replica_id)) metadata.set_may_lack_last_writes(true);
   replicas_[replica_id] = std::make_unique<LocalReplica>(store_, generations_, intent_list_budget_,
                                                          replica_id, std::move(metadata), is_new);
@@ -121,7 +124,7 @@ void ReplicaTable::FinishCommand(ReplicaId replica_id, absl::Status status) {
 
 absl::Status ReplicaTable::CheckParent(const pb::ReplicaRequest& request) const {
   const absl::StatusOr<LocalReplica*> parent = FindReplica(request.parent_replica_id());
-  if (!parent.ok() || (*parent)->metadata().rolled_back()) {
+  if (!parent.ok() || (*parent)->HasProvenRollback()) {
     return absl::FailedPreconditionError(
         fmt::format("parent_replica_id={:016x} is missing or rolled back", request.parent_replica_id()));
   }

@@ -247,16 +247,16 @@ absl::StatusOr<pb::GetChangesReply> SnapshotTable::GetChanges(ReplicaId replica_
   return reply;
 }
 
-absl::Status SnapshotTable::CheckUsage(uint64_t max_percent) const {
+absl::Status SnapshotTable::CheckUsage(uint64_t max_percent, uint64_t added_bytes) const {
   const StoreUsage usage = store_.GetUsage();
-  if (usage.allocated_bytes < usage.capacity_bytes / 100 * max_percent) return absl::OkStatus();
+  if (usage.allocated_bytes + added_bytes < usage.capacity_bytes / 100 * max_percent) return absl::OkStatus();
   return absl::ResourceExhaustedError(fmt::format("the disk is over {}% full", max_percent));
 }
 
 absl::Status SnapshotTable::CheckDiskRequest(const FrameHeader& request) const {
-  // Zeroes and unreadable sectors need extents too.
-  return request.IsWrite() && !request.IsSnapshotRepair() ? CheckUsage(kMaxFillUsagePercent)
-                                                          : absl::OkStatus();
+  if (!request.IsWrite() || request.IsSnapshotRepair()) return absl::OkStatus();
+  // Unreadable sectors need extents like data, and zeroes may need them at their ends.
+  return CheckUsage(kMaxFillUsagePercent, request.IsUnreadableWrite() ? request.length : 0);
 }
 
 absl::Status SnapshotTable::CheckSeal(ReplicaId replica_id,

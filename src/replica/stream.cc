@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "base/damage.h"
 #include "protocol/messages.h"
 #include "replica/store_operation.h"
 
@@ -41,9 +42,11 @@ void CountRequest(MountedDisk& disk, const FrameHeader& request, bool is_write_b
 
 }  // namespace
 
-Stream::Stream(MountedDisk& disk, LocalReplica& replica, ReplyHandler reply_handler)
+Stream::Stream(MountedDisk& disk, LocalReplica& replica, ReadOnlyRange read_only_range,
+               ReplyHandler reply_handler)
     : disk_(disk),
       replica_(replica),
+      read_only_range_(std::move(read_only_range)),
       reply_handler_(std::move(reply_handler)),
       key_(disk.scheduler.AddStream(std::bind_front(&Stream::StartDiskRequest, this))) {
   disk.stream_keys[replica.id()] = key_;
@@ -59,6 +62,9 @@ Stream::~Stream() {
 }
 
 void Stream::SubmitDiskRequest(Frame request) {
+  if (const uint64_t length = read_only_range_.GetIgnoredLength(request.header);
+      length > 0 && length == request.header.length)
+    return reply_handler_(request.header, Buffer());
   replica_.traffic().StartRequest(request.header, disk_.loop.GetTime());
   if (request.header.IsBackground()) ++unanswered_background_count_;
   disk_.scheduler.SubmitRequest(key_, std::move(request));
@@ -91,6 +97,11 @@ void Stream::StartDiskRequest(Frame request, const FairQueue::StartedRequest& st
     if (Stream* stream = *self) stream->AnswerDiskRequest(reply, std::move(data));
     disk.scheduler.FinishRequest(started);
   };
+  if (const uint64_t length = read_only_range_.GetIgnoredLength(request.header); length > 0) {
+    request.header.offset += length;
+    request.header.length -= length;
+    if (!request.payload.empty()) request.payload = request.payload.Slice(length, request.header.length);
+  }
   disk_.damage.RecordRequest(replica_.id(), request.header);
   StartStoreOperation(*disk_.store, replica_, std::move(request), std::move(finish));
 }
@@ -101,6 +112,8 @@ void Stream::AnswerDiskRequest(const FrameHeader& request, absl::StatusOr<Buffer
     --unanswered_background_count_;
     recent_background_bytes_ += request.length;
   }
+  if (!data.ok() && !GetDamagedRanges(data.status()).empty())
+    read_only_range_.RecordDamagedRead(request.range());
   if (data.ok() && request.type == FrameType::kHash && !request.IsProtection())
     data = HashBlocks(*data, request.sequence);
   reply_handler_(request, std::move(data));

@@ -6,6 +6,7 @@
 #include "proto/data.pb.h"
 #include "protocol/frame.h"
 #include "replica/mounted_disk.h"
+#include "replica/read_only_range.h"
 
 namespace sidewinder {
 
@@ -16,7 +17,7 @@ class Stream {
   using ReplyHandler = absl::AnyInvocable<void(const FrameHeader& request, absl::StatusOr<Buffer> payload)>;
 
   // Requires a preceding LocalReplica::OpenStream.
-  Stream(MountedDisk& disk, LocalReplica& replica, ReplyHandler reply_handler);
+  Stream(MountedDisk& disk, LocalReplica& replica, ReadOnlyRange read_only_range, ReplyHandler reply_handler);
   ~Stream();
 
   LocalReplica& replica() const { return replica_; }
@@ -37,6 +38,7 @@ class Stream {
 
   MountedDisk& disk_;
   LocalReplica& replica_;
+  ReadOnlyRange read_only_range_;
   ReplyHandler reply_handler_;
   const FairQueue::StreamKey key_;
   // Null after destruction. Shared with the callbacks of started requests.

@@ -185,7 +185,7 @@ void LeaderLoop::StartReclamation(const Topology& topology) {
 
 void LeaderLoop::StartExportDeletions(const FleetSnapshot& fleet) {
   for (const SharedVolume& volume : fleet.volumes) {
-    if (!IsAbandonedExport(*volume) || !fleet.topology.IsVerified(*volume)) continue;
+    if (!IsAbandonedExport(*volume, fleet) || !fleet.topology.IsVerified(*volume)) continue;
     pb::admin::DeleteVolumeRequest request;
     request.set_name(volume->layout().name());
     request.set_volume_id(volume->layout().volume_id());

@@ -190,8 +190,31 @@ absl::StatusOr<pb::admin::Volume> AttachExportVolume(const ControllerContext& co
                                       : DescribeUpdatedVolume(context, volume);
 }
 
+bool HasExportedSnapshots(const pb::VolumeRecord& volume, const pb::ExportSource& source) {
+  return std::ranges::all_of(
+      std::array{source.snapshot_id(), source.base_snapshot_id()}, [&](SnapshotId snapshot_id) {
+        return snapshot_id == 0 || std::ranges::count(volume.catalog().snapshots(), snapshot_id,
+                                                      &pb::SnapshotRecord::snapshot_id) > 0;
+      });
+}
+
+// Follows the commit of the export volume. A concurrent deletion either precedes this change of the source's
+// record, or conflicts with it and then finds that volume.
+absl::Status ConfirmExportSource(const ControllerContext& context, const pb::ExportSource& source) {
+  const auto confirm = [&](pb::VolumeRecord& volume, Transaction&) {
+    if (!HasExportedSnapshots(volume, source)) {
+      return absl::NotFoundError(fmt::format("snapshot {}@{} or the base of its export was deleted meanwhile",
+                                             source.volume(), source.snapshot()));
+    }
+    volume.mutable_catalog()->set_export_count(volume.catalog().export_count() + 1);
+    return absl::OkStatus();
+  };
+  return context.store.UpdateVolume(source.volume(), confirm).status();
+}
+
 absl::StatusOr<SnapshotExport> StartExport(const ControllerContext& context, const pb::VolumeRecord& volume,
                                            const std::vector<pb::ReplicaLocation>& comparing_replicas) {
+  SW_RETURN_IF_ERROR(ConfirmExportSource(context, volume.layout().export_source()));
   SW_ASSIGN_OR_RETURN(const pb::admin::Volume description, AttachExportVolume(context, volume));
   SW_RETURN_IF_ERROR(WriteChangeBitmap(context, volume.layout(), comparing_replicas));
   return DescribeExport(volume.layout(), description.attachment().nbd_uri());
@@ -244,9 +267,15 @@ absl::Status UnexportSnapshot(const ControllerContext& context, const SnapshotEx
   return absl::OkStatus();
 }
 
-bool IsAbandonedExport(const pb::VolumeRecord& volume) {
+bool IsAbandonedExport(const pb::VolumeRecord& volume, const FleetSnapshot& fleet) {
   const pb::VolumeLayout& layout = volume.layout();
-  return !layout.has_export_source() && HasExportVolumeHashes(layout.name()) && GetGuestHost(volume).empty();
+  if (!HasExportVolumeHashes(layout.name()) || !GetGuestHost(volume).empty()) return false;
+  if (!layout.has_export_source()) return true;
+  const auto source = std::ranges::find_if(fleet.volumes, [&](const SharedVolume& other) {
+    return other->layout().name() == layout.export_source().volume();
+  });
+  return !IsRestoreInProgress(fleet) &&
+         (source == fleet.volumes.end() || !HasExportedSnapshots(**source, layout.export_source()));
 }
 
 void DescribeExports(const ControllerContext& context, pb::admin::Snapshot& snapshot) {
@@ -261,6 +290,8 @@ void DescribeExports(const ControllerContext& context, pb::admin::Snapshot& snap
 
 absl::Status CheckNotExported(const ControllerContext& context, const std::string& volume,
                               const std::string& snapshot) {
+  // The caller's record may be later than the cache; see ConfirmExportSource.
+  if (!context.cache.SynchronizeWithEtcd()) return absl::UnavailableError("etcd does not answer");
   for (const SharedVolume& export_volume : ListExportVolumes(context, volume)) {
     const pb::ExportSource& source = export_volume->layout().export_source();
     if (source.volume() != volume) continue;

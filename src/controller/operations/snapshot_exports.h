@@ -11,14 +11,14 @@ absl::StatusOr<pb::admin::SnapshotExport> ExportSnapshot(const ControllerContext
 absl::Status UnexportSnapshot(const ControllerContext& context,
                               const pb::admin::SnapshotExportRequest& request);
 
-// True for a detached export volume that a restore of etcd has recovered from its labels, which lack the
-// source. It can never serve again, and no snapshot lists it.
-bool IsAbandonedExport(const pb::VolumeRecord& volume);
+// True for a detached export volume that can never serve, and that no snapshot lists: its snapshot was
+// deleted during its creation, or a restore of etcd has recovered it from its labels, which lack the source.
+bool IsAbandonedExport(const pb::VolumeRecord& volume, const FleetSnapshot& fleet);
 
 // Sets `snapshot.exports`.
 void DescribeExports(const ControllerContext& context, pb::admin::Snapshot& snapshot);
 // FailedPrecondition if an export has `snapshot` as its source or base. An empty one means any of `volume`.
-// An export that is created meanwhile stays correct, since it depends on neither.
+// Call it inside the transaction on `volume`, which then conflicts with any export that it has missed.
 absl::Status CheckNotExported(const ControllerContext& context, const std::string& volume,
                               const std::string& snapshot);
 
