@@ -8,10 +8,24 @@
 #include "absl/strings/numbers.h"
 #include "policy/placement.h"
 #include "policy/server_record.h"
+#include "policy/snapshot_copies.h"
 #include "policy/snapshot_health.h"
 #include "protocol/snapshot_order.h"
 
 namespace sidewinder {
+namespace {
+
+// A host can claim a rollback in a replica's flag, or in the marks of its detach.
+bool IsRollbackOnlyClaimed(const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
+                           const Topology& topology) {
+  const pb::DiskReport& disk = topology.GetDiskReport(replica);
+  return topology.GetReplicaCondition(volume, replica) == ReplicaCondition::kRolledBack &&
+         (!ContainsId(disk.rolled_back_replica_ids(), replica.replica_id()) ||
+          std::ranges::count(disk.snapshots().unproven_rollback_replica_ids(),
+                             static_cast<uint32_t>(replica.replica_id())) > 0);
+}
+
+}  // namespace
 
 SnapshotId GetContentId(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot) {
   return GetContentId(volume.layout().volume_id(), snapshot.snapshot_id());
@@ -55,6 +69,11 @@ std::vector<CloneParent> ListCloneParents(const pb::VolumeRecord& volume, const 
     if (copy.ok() && topology.IsVerified(*copy_volume) && (*copy)->size_bytes() == snapshot.size_bytes() &&
         scrub.mismatch_bytes() + scrub.unreadable_bytes() == 0)
       add_sources(*copy_volume, **copy);
+  }
+  if (!sources.empty()) return sources;
+  for (const pb::ReplicaLocation* replica : ListStoredReplicas(volume)) {
+    if (IsSnapshotHolder(snapshot, *replica) && IsRollbackOnlyClaimed(volume, *replica, topology))
+      sources.push_back({*replica, snapshot.snapshot_id(), content_id});
   }
   return sources;
 }

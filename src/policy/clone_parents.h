@@ -36,6 +36,7 @@ inline bool IsHiddenVolume(const pb::VolumeRecord& volume) {
 absl::Status CheckNotCopyVolume(const std::string& name);
 
 // Returns one available source per disk: those of `volume`, and then those of the snapshot's `copy_volumes`.
+// Without any, returns the copies on replicas that only a host has called rolled back.
 std::vector<CloneParent> ListCloneParents(const pb::VolumeRecord& volume, const pb::SnapshotRecord& snapshot,
                                           const std::vector<SharedVolume>& copy_volumes,
                                           const Topology& topology);

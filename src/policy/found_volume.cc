@@ -70,6 +70,7 @@ void FoundVolume::AddReplica(const pb::ServerRegistration& server, const pb::Dis
   replica.is_clone = stored.is_clone();
   replica.is_open = stored.open();
   replica.is_rolled_back = stored.rolled_back();
+  replica.is_rollback_unproven = stored.is_rollback_unproven();
   replica.is_unconfirmed = stored.is_unconfirmed();
   replica.is_disk_up = disk.state() == pb::DiskReport::UP;
   replica.has_disk_failed = disk.state() == pb::DiskReport::FAILED;

@@ -20,6 +20,7 @@ struct FoundReplica {
   bool is_clone = false;
   bool is_open = false;
   bool is_rolled_back = false;
+  bool is_rollback_unproven = false;
   bool is_unconfirmed = false;
 };
 

@@ -85,6 +85,10 @@ void AdoptSnapshot(pb::VolumeRecord& volume, const pb::SnapshotDescription& desc
   std::ranges::stable_sort(snapshots, {}, &pb::SnapshotRecord::created_unix_milliseconds);
 }
 
+bool HasUsableCopies(const pb::StoredReplica& stored) {
+  return !stored.rolled_back() || stored.is_rollback_unproven();
+}
+
 // Returns the complete copies that are neither recorded nor being deleted, the latest cut first.
 std::vector<pb::SnapshotDescription> ListUnknownSnapshots(const pb::VolumeRecord& volume,
                                                           const ReplicaListings& listings) {
@@ -94,7 +98,7 @@ std::vector<pb::SnapshotDescription> ListUnknownSnapshots(const pb::VolumeRecord
     if (FindReplica(volume, replica_id) == nullptr && !ContainsId(volume.unlisted_replica_ids(), replica_id))
       continue;
     for (const pb::SnapshotCopy& copy : stored.snapshots()) {
-      if (!stored.rolled_back() && IsCompleteCopy(copy) &&
+      if (HasUsableCopies(stored) && IsCompleteCopy(copy) &&
           ClassifyCut(volume, copy.description()) != CutVerdict::kKnown)
         unknown.push_back(copy.description());
     }
@@ -165,8 +169,10 @@ void UpdateSnapshotHolders(pb::VolumeRecord& volume, const ReplicaListings& list
   for (const auto& [replica_id, stored] : listings) {
     for (const pb::SnapshotCopy& copy : stored.snapshots()) {
       const auto entry = snapshots.find(copy.description().snapshot_id());
-      if (entry == snapshots.end() || !IsCompleteCopy(copy) || stored.rolled_back()) continue;
-      entry->second->add_holder_ids(static_cast<uint32_t>(replica_id));
+      if (entry == snapshots.end() || !IsCompleteCopy(copy) || !HasUsableCopies(stored)) continue;
+      if (std::ranges::count(entry->second->holder_ids(), static_cast<uint32_t>(replica_id)) == 0)
+        entry->second->add_holder_ids(static_cast<uint32_t>(replica_id));
+      if (stored.rolled_back()) continue;
       uint64_t& max_bytes = allocated_bytes[entry->first];
       entry->second->set_allocated_bytes(max_bytes = std::max(max_bytes, copy.allocated_bytes()));
     }
@@ -349,7 +355,7 @@ void DeleteUnknownSnapshots(pb::VolumeRecord& volume, const pb::StoredReplica& s
                             uint64_t unix_milliseconds) {
   for (const pb::SnapshotCopy& copy : stored.snapshots()) {
     const SnapshotId snapshot_id = copy.description().snapshot_id();
-    if (IsCompleteCopy(copy) &&
+    if (IsCompleteCopy(copy) && CountSnapshotIds(volume) < kMaxAdoptedSnapshotCount &&
         FindMutableSnapshot(volume, &pb::SnapshotRecord::snapshot_id, snapshot_id) == nullptr)
       AddSnapshotTombstone(volume, snapshot_id, unix_milliseconds);
   }
@@ -385,6 +391,7 @@ void AdoptSnapshots(const pb::VolumeRecord& stored, const FoundVolume& found, pb
     if (entry == found.replicas.end()) continue;
     *listings[entry->first].mutable_snapshots() = entry->second.snapshots;
     listings[entry->first].set_rolled_back(entry->second.is_rolled_back);
+    listings[entry->first].set_is_rollback_unproven(entry->second.is_rollback_unproven);
     // A replica that was lost before the backup has got neither a snapshot nor a deletion since.
     if (stored.has_catalog() && !AwaitsSnapshotAdoption(stored) &&
         ContainsId(stored.layout().lost_replica_ids(), entry->first)) {

@@ -69,12 +69,12 @@ class DiskServiceImpl final : public DiskService {
     report.set_device_metadata_bytes_total(disk_.GetByteCount(TrafficClass::kMetadata));
     report.set_device_errors_total(disk_.GetErrorCount());
     if (IsMounted()) {
+      if (auto summary = mounted_->replica_table.snapshots().SummarizeCopies())
+        *report.mutable_snapshots() = *std::move(summary);
       ReportMountedDisk(report);
       ReportIntegrity(*mounted_->store, report);
       mounted_->damage.AddToReport(report);
       ReportTrend(report);
-      if (auto summary = mounted_->replica_table.snapshots().SummarizeCopies())
-        *report.mutable_snapshots() = *std::move(summary);
     }
     absl::Status error = IsMounted() ? mounted_->prober.GetPersistentError() : mount_error_;
     if (IsMounted()) error.Update(mounter_.GetSpaceError());
@@ -106,6 +106,7 @@ class DiskServiceImpl final : public DiskService {
       if (metadata.has_grant()) *entry.mutable_grant() = metadata.grant();
       entry.set_granted_size_bytes(metadata.granted_size_bytes());
       entry.set_rolled_back(metadata.rolled_back());
+      entry.set_is_rollback_unproven(metadata.is_rollback_unproven());
       entry.set_is_copy_target(copier_->IsTarget(replica_id));
       entry.set_min_generation(replica->min_generation().value_or(0));
       entry.set_is_unconfirmed(!replica->min_generation());
@@ -277,6 +278,8 @@ class DiskServiceImpl final : public DiskService {
         report.add_replica_allocated_mib(AlignUp(allocated_bytes, kMiB) / kMiB);
       }
       if (!replica->min_generation()) report.add_unconfirmed_volume_ids(replica->metadata().volume_id());
+      if (replica->metadata().is_rollback_unproven() && report.has_snapshots())
+        report.mutable_snapshots()->add_unproven_rollback_replica_ids(static_cast<uint32_t>(replica_id));
       if (replica->IsAbandoned()) report.add_abandoned_replica_ids(replica_id);
       if (replica->IsOpen()) report.set_open_replica_count(report.open_replica_count() + 1);
       (replica->metadata().rolled_back() ? *report.mutable_rolled_back_replica_ids() : intact_ids)
