@@ -130,6 +130,9 @@ class DataConnection:
         request = {1: self._make_stream_id(), 2: {1: generation}}
         return self.send_request(STORE_RECORD, encode_message(request))
 
+    def flag_rollback(self):
+        return self.send_request(STORE_RECORD, encode_message({1: self._make_stream_id(), 3: 1}))
+
 
 def call_method(cluster, caller, node, method, request):
     """Calls `method` of `node` with the certificate of node `caller`. Returns the code and the message."""

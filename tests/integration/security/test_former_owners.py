@@ -6,7 +6,7 @@ from contextlib import suppress
 import nbd
 
 import wire_clients as wire
-from case_helpers import KIB, MIB, check_promise, known_bug, wait_for_promise, wait_for_request
+from case_helpers import KIB, MIB, check_promise, wait_for_promise, wait_for_request
 from harness import connect_nbd, wait_until
 
 SERVERS = ("server0", "server1")
@@ -49,8 +49,6 @@ def test_server_refuses_writes_beyond_the_volume(start_cluster):
         client.pwrite(b"y" * 8 * MIB, 0)
 
 
-@known_bug("a grant permits snapshots that no controller has ordered",
-           "the server has confirmed the snapshot")
 def test_server_refuses_a_snapshot_that_no_controller_has_ordered(start_cluster):
     cluster = start_cluster(servers=2, disks_per_server=1, hosts=1)
     create_written_volume(cluster)

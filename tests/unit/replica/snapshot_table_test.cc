@@ -121,8 +121,20 @@ TEST_F(SnapshotFrameTest, CloneNeedsCompleteParentOfAtMostItsSize) {
     expect_refusal(MakeCloneRequest(2, parent));
   expect_refusal(MakeCloneRequest(2, {1, 7}, kMiB - kSectorSize));
   ExpectSuccess(MakeRecordRequest(MakeStreamId(1), 1, /*rolled_back=*/true));
+  pb::DiskMark lost_mark;
+  *lost_mark.mutable_mark() = EncodeMark({.mount_id = uint64_t{9} << 32, .sequence = 1});
+  ASSERT_TRUE(server_.CallService(&DiskService::CheckMark, lost_mark).ok());
   expect_refusal(MakeCloneRequest(2, {1, 7}));
   EXPECT_EQ(server_.service().ListReplicas().size(), 1);
+}
+
+TEST_F(SnapshotFrameTest, HostsClaimOfARollbackLeavesItsSnapshotsUsable) {
+  CreateSnapshot(7);
+  ExpectSuccess(MakeRecordRequest(MakeStreamId(1), 1, /*rolled_back=*/true));
+  server_.RestartProcess();
+  EXPECT_THAT(server_.service().GetReport().snapshots().unproven_rollback_replica_ids(),
+              testing::ElementsAre(1));
+  EXPECT_TRUE(server_.CallService(&DiskService::CreateReplica, MakeCloneRequest(2, {1, 7})).ok());
 }
 
 TEST_F(SnapshotFrameTest, ReportSummarizesCopies) {
@@ -149,6 +161,22 @@ TEST(SnapshotSpaceTest, SealsOfOneHostCannotFillDisk) {
   } while (client->GetRequestStatus(MakeSealRequest(++snapshot_id)) == FrameStatus::kOk);
   const pb::DiskReport report = server.service().GetReport();
   EXPECT_NEAR(report.allocated_bytes(), 0.85 * report.capacity_bytes(), 2 * kMiB);
+}
+
+TEST(SnapshotSpaceTest, UnreadableSectorsOfBackfillsCannotFillDisk) {
+  TestServer server({.disk_size = 64 * kMiB});
+  const std::unique_ptr<TestClient> client = server.OpenNewReplica(1);
+  ASSERT_EQ(client->GetRequestStatus(MakeSetSnapshotRequest(pb::SetSnapshotRequest::START_FILL, 7)),
+            FrameStatus::kOk);
+  for (uint64_t offset = 0; offset < 64 * kMiB; offset += kMaxDataLength) {
+    Frame request =
+        MakeSnapshotAccess(7, MakeRangeRequest(FrameType::kWriteZeroes, {offset, kMaxDataLength}));
+    request.header.flags |= kChecksumFlag;
+    client->RunRequest(std::move(request));
+  }
+  const pb::DiskReport report = server.service().GetReport();
+  EXPECT_LE(report.allocated_bytes(), 0.95 * report.capacity_bytes());
+  EXPECT_GT(report.allocated_bytes(), 0.9 * report.capacity_bytes());
 }
 
 TEST_F(SnapshotFrameTest, MalformedRequestsChangeNothing) {
