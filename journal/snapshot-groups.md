@@ -47,5 +47,5 @@ In four runs with random kills, pauses and freezes of the servers, the host and 
 ## Open
 
 - Attached volumes on two hosts are refused. Holding across hosts would add a network round trip to the pause.
-- After a restore of etcd, nothing shows that a copy belongs to a failed attempt.
+- After a restore of etcd, nothing shows that a copy belongs to a failed last attempt; see [the orders](snapshot-orders.md#groups).
 - The simulator runs a rejected cut, but no group.

@@ -45,7 +45,7 @@ listing lets a replica be deleted.
 A listing applies only if the record's snapshots did not change since before the listing. Otherwise it would remove the
 holders of a snapshot that was created in between.
 
-A complete copy that the record does not know is adopted, since absence from etcd deletes nothing. It is deleted only
+Until [orders](snapshot-orders.md) replaced this rule, a complete copy that the record did not know was adopted, since absence from etcd deletes nothing. It is deleted only
 if the record shows why it exists: its request has another cut, has failed, or its snapshot was deleted. A creation is
 therefore stored before the owner is called. If its controller dies, the leader records the cut that it finds, or
 expires the request after 60 s.

@@ -341,6 +341,13 @@ absl::Status RemoveNamedSnapshot(pb::VolumeRecord& volume, const std::string& na
   return absl::OkStatus();
 }
 
+void RenameOutdatedGroupMember(pb::VolumeRecord& volume, SnapshotId snapshot_id) {
+  pb::SnapshotRecord* snapshot = FindMutableSnapshot(volume, &pb::SnapshotRecord::snapshot_id, snapshot_id);
+  if (snapshot == nullptr || snapshot->adopted_group_request_id() == 0) return;
+  AppendIdToSnapshotName(*snapshot);
+  snapshot->clear_adopted_group_request_id();
+}
+
 void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings) {
   RecordUnknownSnapshots(volume, listings);
   if (AwaitsSnapshotAdoption(volume)) FinishSnapshotAdoption(volume, listings);

@@ -60,6 +60,9 @@ void RemoveSnapshotsIf(pb::VolumeRecord& volume, absl::FunctionRef<bool(const pb
 absl::Status RemoveNamedSnapshot(pb::VolumeRecord& volume, const std::string& name,
                                  uint64_t unix_milliseconds);
 
+// Appends its id to the name of a snapshot of ListOutdatedGroupMembers. A repeated call does nothing.
+void RenameOutdatedGroupMember(pb::VolumeRecord& volume, SnapshotId snapshot_id);
+
 // Updates the holders, and records the unknown copies that ClassifyCut accepts. `listings` must have been
 // read after `volume`.
 void ApplySnapshotListings(pb::VolumeRecord& volume, const ReplicaListings& listings);

@@ -109,6 +109,10 @@ Duration LeaderLoop::RunOnce() {
     SubmitJob(snapshot_jobs_, "maintain the snapshots of volume " + name,
               std::bind_front(MaintainSnapshots, context_, name));
   }
+  for (const OutdatedGroupMember& member : ListOutdatedGroupMembers(fleet)) {
+    SubmitJob(snapshot_jobs_, "rename a snapshot of volume " + member.volume->layout().name(),
+              std::bind_front(RenameGroupMember, context_, member));
+  }
   if (is_presence_known) RecordHealthChanges(fleet);
   TrimEvents();
   return std::clamp(kIdleTimePerPassTime * (GetMonotonicTime() - start_time), kMinPassInterval,

@@ -133,6 +133,14 @@ absl::Status ReconcileCatalog(const ControllerContext& context, pb::VolumeRecord
 
 }  // namespace
 
+absl::Status RenameGroupMember(const ControllerContext& context, const OutdatedGroupMember& member) {
+  const auto rename = [&](pb::VolumeRecord& volume, Transaction&) {
+    RenameOutdatedGroupMember(volume, member.snapshot_id);
+    return absl::OkStatus();
+  };
+  return context.store.UpdateVolume(member.volume->layout(), rename).status();
+}
+
 absl::Status MaintainSnapshots(const ControllerContext& context, const std::string& name) {
   SW_ASSIGN_OR_RETURN(pb::VolumeRecord volume, context.store.ReadVolume(name));
   SW_RETURN_IF_ERROR(ReconcileCatalog(context, volume));

@@ -1,4 +1,5 @@
 #include "base/units.h"
+#include "policy/adopted_groups.h"
 #include "policy/grants.h"
 #include "policy/layout_changes.h"
 #include "policy/maintenance.h"
@@ -217,6 +218,25 @@ TEST_F(SnapshotCatalogTest, RestoreListsAMemberOfAGroupThatTheBackupHides) {
   volume_.mutable_catalog()->mutable_snapshots(0)->set_group_request_id(9);
   VerifyRestoredVolume({1, 2});
   EXPECT_THAT(ListNames(), ElementsAre("s1"));
+}
+
+TEST_F(SnapshotCatalogTest, RestoreKeepsTheNameOnlyForTheLastAttemptOfAGroup) {
+  pb::SnapshotDescription first_attempt = DescribeCut(1);
+  first_attempt.set_group_request_id(9);
+  StoreCopy(1, first_attempt);
+  VerifyRestoredVolume({1, 2});
+  FleetSnapshot fleet = GetFleet();
+  const auto other = std::make_shared<pb::VolumeRecord>(volume_);
+  fleet.volumes.push_back(other);
+  pb::SnapshotRecord& member = *other->mutable_catalog()->mutable_snapshots(0);
+  member.set_snapshot_id(2);
+  member.set_created_unix_milliseconds(kTestTime + 2);
+  EXPECT_THAT(ListOutdatedGroupMembers(fleet), testing::IsEmpty());
+  member.set_request_id(102);
+  ASSERT_THAT(ListOutdatedGroupMembers(fleet),
+              ElementsAre(testing::Field(&OutdatedGroupMember::snapshot_id, 1)));
+  for (int count = 0; count < 2; ++count) RenameOutdatedGroupMember(volume_, 1);
+  EXPECT_THAT(ListNames(), ElementsAre("s1-0000000000000001"));
 }
 
 TEST_F(SnapshotCatalogTest, ReplicaThatARestoreHasMissedStillAddsItsSnapshots) {
