@@ -32,14 +32,18 @@ A cheap mix would let a host solve for its own id. Accepting the raw id for old 
 
 ## Unknown copies
 
-Deleting every unknown copy is wrong, because a restore of etcd may not be detected yet. So there are four results:
+Deleting every unknown copy is wrong, because a restore of etcd may not be detected yet. So the result depends on the copy:
 
 | Copy | Result |
 | --- | --- |
 | Its request is pending, and its generation and size fit | Recorded |
 | A restore has not yet listed all replicas together, and the order is from before it | Adopted |
 | Its request has another cut or has ended, or it is no later than the last ended request | Deleted |
+| It is later, and has the id prefix of an order | Adopted, under a name that is free |
 | Any other | Left alone. Its backfills are postponed, so that they hold up no other. |
+
+At first only a detected restore adopted. In 4 of 1,000 simulator seeds, ordered copies then stayed unlisted: a restore went undetected, or an owner made a cut from before the restore after its verification. A later deletion would have removed them.
+No host can forge an order, so one that the record has never had is itself the evidence of a restore.
 
 The time of the last ended request replaces the reliance on the last 32 ids. Such a copy is deleted on its own server, by a record that was read after the listing. A tombstone in the layout would let one node's
 description delete the copies on other servers, and had no bound.

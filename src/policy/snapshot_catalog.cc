@@ -67,7 +67,8 @@ void AppendIdToSnapshotName(pb::SnapshotRecord& snapshot) {
   snapshot.set_name(snapshot.name().substr(0, kMaxNameLength - suffix.size()) + suffix);
 }
 
-// Of two snapshots with one name, the earlier one gets its id appended.
+// Of two snapshots with one name, the earlier one gets its id appended. Without a detected restore of etcd,
+// no recorded snapshot loses its name.
 void AdoptSnapshot(pb::VolumeRecord& volume, const pb::SnapshotDescription& description) {
   pb::SnapshotRecord snapshot;
   SetCutFields(volume, description, snapshot);
@@ -78,7 +79,8 @@ void AdoptSnapshot(pb::VolumeRecord& volume, const pb::SnapshotDescription& desc
   snapshot.set_created_unix_milliseconds(description.create_unix_microseconds() / 1000);
   if (pb::SnapshotRecord* other = FindMutableSnapshot(volume, &pb::SnapshotRecord::name, snapshot.name())) {
     const bool is_later = snapshot.created_unix_milliseconds() > other->created_unix_milliseconds();
-    AppendIdToSnapshotName(is_later && !IsSnapshotPending(*other) ? *other : snapshot);
+    AppendIdToSnapshotName(
+        is_later && AwaitsSnapshotAdoption(volume) && !IsSnapshotPending(*other) ? *other : snapshot);
   }
   auto& snapshots = *volume.mutable_catalog()->mutable_snapshots();
   *snapshots.Add() = std::move(snapshot);
@@ -325,7 +327,8 @@ void RemoveSnapshotsIf(pb::VolumeRecord& volume, absl::FunctionRef<bool(const pb
     catalog.set_closed_until_unix_milliseconds(
         std::max(catalog.closed_until_unix_milliseconds(),
                  std::min(snapshot.created_unix_milliseconds(), unix_milliseconds)));
-    if (snapshot.is_adopted() && AwaitsSnapshotAdoption(volume)) continue;
+    if (snapshot.is_adopted() && AwaitsSnapshotAdoption(volume))
+      continue;  // Another cut may be the valid one.
     SetIdPresent(closed_ids, snapshot.request_id(), true);
     if (closed_ids.size() > kMaxClosedRequestCount) closed_ids.erase(closed_ids.begin());
   }

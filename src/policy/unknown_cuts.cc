@@ -2,6 +2,7 @@
 
 #include "policy/snapshot_catalog.h"
 #include "protocol/messages.h"
+#include "protocol/snapshot_order.h"
 
 namespace sidewinder {
 namespace {
@@ -31,14 +32,18 @@ CutVerdict ClassifyCut(const pb::VolumeRecord& volume, const pb::SnapshotDescrip
   }
   if (cut.is_hidden() || ContainsId(catalog.closed_request_ids(), cut.request_id()))
     return CutVerdict::kAbandoned;
+  const CutVerdict verdict_after_restore =
+      ValidateVolumeSize(cut.size_bytes()).ok() ? CutVerdict::kRestored : CutVerdict::kUnexplained;
   const uint64_t verification_id = volume.layout().verification_id();
   if (AwaitsSnapshotAdoption(volume) && (verification_id == 0 || cut.verification_id() != verification_id))
-    return ValidateVolumeSize(cut.size_bytes()).ok() ? CutVerdict::kRestored : CutVerdict::kUnexplained;
-  // The record has every order up to its last closed one. A later one may show a restore that is undetected.
+    return verdict_after_restore;
+  // The record has had every order up to its last closed one, so a later order shows an undetected restore.
   const uint64_t closed_until = catalog.closed_until_unix_milliseconds();
-  return closed_until != 0 && cut.create_unix_microseconds() / 1000 <= closed_until
-             ? CutVerdict::kAbandoned
-             : CutVerdict::kUnexplained;
+  if (closed_until != 0 && cut.create_unix_microseconds() / 1000 <= closed_until)
+    return CutVerdict::kAbandoned;
+  const SnapshotId ordered_prefix = MakeSnapshotIdPrefix(volume.layout().volume_id(), cut.request_id());
+  return GetSnapshotIdPrefix(cut.snapshot_id()) == ordered_prefix ? verdict_after_restore
+                                                                  : CutVerdict::kUnexplained;
 }
 
 bool IsCopyUnused(const pb::VolumeRecord& volume, const pb::SnapshotCopy& copy) {

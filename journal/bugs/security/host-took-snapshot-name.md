@@ -6,6 +6,6 @@
 
 **Cause.** Every unknown copy was adopted, and the later time, which the host supplied, won the name.
 
-**Fix.** The order sets the name and the time, and copies are adopted only after a restore of etcd.
+**Fix.** The order sets the name and the time, and a recorded snapshot loses its name only in the recovery from a restore of etcd.
 
 **Test.** `UnorderedCopyIsNeitherListedNorDeletedWithoutARestore`.

@@ -6,6 +6,6 @@
 
 **Cause.** The record kept 32 ended requests, and adopted every other unknown copy.
 
-**Fix.** Only a restore adopts. The record keeps the time of its last ended request, and earlier unknown copies are deleted.
+**Fix.** The record keeps the time of its last ended request, and earlier unknown copies are deleted.
 
 **Test.** `CutOfAFailedRequestStaysDeletedAfterManyOthers`.

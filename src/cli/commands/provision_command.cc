@@ -8,6 +8,7 @@
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
 #include "cli/volume_output.h"
+#include "policy/clone_parents.h"
 #include "policy/volume_record.h"
 
 namespace sidewinder {
@@ -23,6 +24,7 @@ absl::StatusOr<admin::CreateVolumeRequest> ParseCreateRequest(const std::string&
   admin::CreateVolumeRequest request;
   request.set_name(text.substr(0, separator));
   SW_RETURN_IF_ERROR(ValidateName("volume", request.name()));
+  SW_RETURN_IF_ERROR(CheckNotCopyVolume(request.name()));
   if (!names.insert(request.name()).second)
     return absl::InvalidArgumentError(fmt::format("volume {} is given twice", request.name()));
   SW_ASSIGN_OR_RETURN(const uint64_t size_bytes, ParseSize(text.substr(separator + 1)));

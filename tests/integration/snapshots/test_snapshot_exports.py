@@ -171,6 +171,13 @@ def test_export_whose_source_a_restore_of_etcd_loses_is_deleted(cluster):
     wait_until(lambda: list_export_volumes() == [kept_name], "only the attached export is left", timeout=30)
 
 
+def test_provision_refuses_a_reserved_name_before_it_creates_a_volume(start_cluster):
+    cluster = start_cluster(servers=2, disks_per_server=1, hosts=1)
+    with pytest.raises(CommandError, match="is reserved"):
+        cluster.run("volume", "provision", "first=1M", "snapshot-export.second=1M", "--host", "host0")
+    assert not cluster.list_volumes()
+
+
 def test_refusals_change_nothing(cluster):
     source = Source(cluster)
     provisioned_bytes = cluster.run_json("status")["provisioned_bytes"]

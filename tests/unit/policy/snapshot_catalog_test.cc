@@ -179,6 +179,16 @@ TEST_F(SnapshotCatalogTest, UnorderedCopyIsNeitherListedNorDeletedWithoutARestor
   EXPECT_TRUE(absl::IsNotFound(MakeBackfillOrder(volume_, 16).status()));
 }
 
+TEST_F(SnapshotCatalogTest, OrderThatAnUndetectedRestoreHasLostIsAdoptedWithoutTakingAName) {
+  AddSnapshot(1, {1, 2});
+  pb::SnapshotDescription ordered = DescribeCut(2);
+  ordered.set_name("s1");
+  ordered.set_snapshot_id(MakeSnapshotIdPrefix(volume_.layout().volume_id(), ordered.request_id()) | 2);
+  StoreCopy(1, ordered);
+  ReconcileCatalog();
+  EXPECT_THAT(ListNames(), ElementsAre("s1", testing::EndsWith("00000002")));
+}
+
 TEST_F(SnapshotCatalogTest, HiddenCopiesAreDeletedWithoutGrowingTheLayout) {
   for (SnapshotId snapshot_id = 1; snapshot_id <= 2000; ++snapshot_id) {
     pb::SnapshotDescription hidden = DescribeCut(snapshot_id);
