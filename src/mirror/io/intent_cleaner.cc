@@ -32,6 +32,8 @@ void IntentCleaner::ClearIntent() {
   clear_time_.reset();
   context_.writes.RecordIntentClear(!write_path_.pending_writes().empty());
   const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  for (Replica* replica : context_.replicas.Select())
+    replica->difference.RecordIntentClear(replica->IsInSync());
   pb::ClearIntentRequest request;
   request.set_sequence(write_path_.GetCompletedSequence());
   *request.mutable_marks() = context_.replicas.GetMarks(in_sync_mask);

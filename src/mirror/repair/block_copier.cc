@@ -203,6 +203,16 @@ void BlockCopier::FetchSourceAllocation(const std::shared_ptr<Copy>& copy) {
   }));
 }
 
+// A source lists lost checksums once its intent has no write of a format without page versions. That says
+// nothing about the writes that the target had missed before the intent was cleared.
+bool BlockCopier::HasTargetMissedIntentClear() const {
+  if (const std::optional<bool> was_in_sync = target_.difference.was_in_last_clear()) return !*was_in_sync;
+  return context_.replicas.GetMask([this](const Replica& source) {
+    const auto& base_marks = source.open_state.reply().intent_base_marks();
+    return source.IsInSync() && !base_marks.empty() && !FindMark(base_marks, target_.id());
+  }) != 0;
+}
+
 void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
   const ByteRange range = copy->range;
   if (copy->capture->has_failed_write() || !target_.link.IsOpen()) return AbandonCopy(range);
@@ -224,6 +234,7 @@ void BlockCopier::WriteContent(const std::shared_ptr<Copy>& copy) {
     if (is_new_replica && ElideZeroes(target_data).empty()) {
       unreadable_ranges.Add(sector);
     } else if (!copy->target_content->damaged_ranges.Overlaps(sector) &&
+               (is_new_replica || !HasTargetMissedIntentClear()) &&
                copy->content.MatchesLostSector(sector.offset, range, copy->target_content->data)) {
       CountRareBranch("mirror.sector_verified_by_checksum");
       sent_ranges.Add(sector);

@@ -61,6 +61,7 @@ class BlockCopier {
   // Reads the target once it has answered the writes that were sent up to `start_time`.
   void ReadTarget(const std::shared_ptr<Copy>& copy, MonotonicTime start_time);
   void FetchSourceAllocation(const std::shared_ptr<Copy>& copy);
+  bool HasTargetMissedIntentClear() const;
   void WriteContent(const std::shared_ptr<Copy>& copy);
   // Returns the sequence of the latest write. A higher one would make an attach distrust the source.
   uint64_t GetCopySequence() const;

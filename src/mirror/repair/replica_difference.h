@@ -46,6 +46,8 @@ class ReplicaDifference {
   bool is_resync_overdue() const { return is_resync_overdue_; }
   // True while a target gets no guest writes, since they would keep its server from admitting the resync.
   bool is_awaiting_admission() const { return is_awaiting_admission_; }
+  // Whether the replica was in sync when this mirror last cleared the intent. Nothing before the first clear.
+  std::optional<bool> was_in_last_clear() const { return was_in_last_clear_; }
   // Counts the blocks that are still to be copied or compared.
   uint64_t GetRemainingByteCount() const;
   // Requires is_known(), and that no write to the sector at `offset` is pending.
@@ -109,6 +111,7 @@ class ReplicaDifference {
   void RecordSourceFailure() { ++source_failure_count_; }
   void SetResyncOverdue(bool is_overdue) { is_resync_overdue_ = is_overdue; }
   void SetAwaitingAdmission(bool is_awaiting) { is_awaiting_admission_ = is_awaiting; }
+  void RecordIntentClear(bool is_in_sync) { was_in_last_clear_ = is_in_sync; }
   void ResetCopiedBytes() { copied_bytes_ = 0; }
 
  private:
@@ -120,6 +123,7 @@ class ReplicaDifference {
   bool is_known_ = false;
   bool is_resync_overdue_ = false;
   bool is_awaiting_admission_ = false;
+  std::optional<bool> was_in_last_clear_;
   BlockSet dirty_blocks_;
   SectorSet dirty_sectors_;  // The sectors of `dirty_blocks_` that may differ.
   SectorSet superseded_sectors_;
