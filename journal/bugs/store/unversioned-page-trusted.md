@@ -42,6 +42,7 @@ A stamp that a conversion adds later certifies whatever the page then holds. It 
 
 An independent model tester found no fix for a single copy. Beside a healthy peer, comparing every read as for format 1 would turn the old data into `EIO`. That was not built: it doubles the reads of every volume
 of those formats until its scrub, against a disk that silently reverts two related sectors, which is outside the promised faults.
+With a peer it is therefore an open bug, and `test_peer_exposes_a_block_that_reverted_with_its_unversioned_page` is expected to fail.
 
 A page that is reverted alone is different, since the data then fails its checksum. A conversion must not give that outdated checksum a version, or a resync would take it as proof that a stale sector is current.
 

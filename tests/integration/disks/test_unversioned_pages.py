@@ -56,7 +56,8 @@ def check_first_block(uri):
                       "a read returned the old data")
 
 
-@known_bug("reads of formats 2 and 3 are not compared with the peer", "a read returned the old data")
+@known_bug("reads of formats 2 and 3 are not compared with the peer", "a read returned the old data",
+           is_race=True)
 def test_peer_exposes_a_block_that_reverted_with_its_unversioned_page(start_cluster):
     cluster, uri = revert_block_and_upgrade(start_cluster, is_peer_stale=False, reverts_data=True)
     cluster.run("volume", "wait", "vol0")
