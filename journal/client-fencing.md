@@ -1,5 +1,7 @@
 # Revoking replaced clients instead of waiting for them
 
+[client-guards.md](client-guards.md) replaces the rules for a second VM, and several of the histories below.
+
 ## Problem
 
 QEMU's NBD client repeats its requests after a reconnect, up to 16 s later, and exits on SIGTERM only once they have completed. It sends 16 at a time, so a host cannot tell an old

@@ -131,10 +131,12 @@ bool MigrationRouter::FailIfSuperseded(ClientId client, StatusCallback& callback
   return true;
 }
 
-void MigrationRouter::RegisterClient(ClientId client, uint64_t process_id, ClientKind kind,
-                                     bool is_reconnect) {
+void MigrationRouter::RegisterClient(ClientId client, uint64_t process_id, ClientKind kind, bool is_reconnect,
+                                     bool has_later_vm) {
   waiting_writers_.AddClient(client, process_id, IsVm(kind));
-  if (IsVm(kind)) resume_detector_.AddClient(client, process_id, kind, is_reconnect);
+  if (IsVm(kind))
+    resume_detector_.AddClient(client, process_id,
+                               {kind, is_reconnect, has_later_vm, /*is_on_owner=*/local_device_ != nullptr});
 }
 
 void MigrationRouter::RemoveClient(ClientId client) {

@@ -23,20 +23,32 @@ void ResumeDetector::StoreRecord(pb::WritingVm record) {
   state_file_.StoreWritingVm(stored_);
 }
 
-void ResumeDetector::AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientKind kind,
-                               bool is_reconnect) {
+void ResumeDetector::ForgetVm(uint64_t process_id) {
+  if (stored_.process_id() == process_id && !vms_.contains(process_id)) StoreRecord({});
+}
+
+void ResumeDetector::AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientFacts facts) {
   // A VM that has closed its connections has unplugged the disk, so its record is that of an earlier use.
-  if (stored_.process_id() == process_id && !is_reconnect && !vms_.contains(process_id)) StoreRecord({});
-  for (auto& [other_id, other_vm] : vms_) other_vm.may_have_successor |= other_id != process_id;
+  if (!facts.is_reconnect) ForgetVm(process_id);
+  for (auto& [other_id, other_vm] : vms_) other_vm.has_later_vm |= other_id != process_id;
   Vm& vm = vms_[process_id];
-  vm.may_have_successor |= is_reconnect || kind != ClientKind::kBootedVm;
+  vm.has_later_vm |= facts.has_later_vm;
   clients_[client] = &vm;
   if (stored_.process_id() == process_id) vm.record = stored_;
+  const bool is_incoming = facts.kind == ClientKind::kIncomingVm;
   vm.record.set_process_id(process_id);
-  vm.record.set_is_incoming(kind == ClientKind::kIncomingVm);
-  if (kind == ClientKind::kBootedVm && vm.GetFirstSequence() == 0)
-    vm.boot_sequence = state_file_.content().assignment().sequence();
-  if (!is_migrating_) StoreVm(vm);
+  vm.record.set_is_incoming(is_incoming);
+  if (!is_incoming || !is_migrating_) vm.record.set_precedes_migration(true);
+  if (!is_migrating_) return StoreVm(vm);
+  if (is_incoming || vm.GetFirstSequence() != 0) return;
+  if (facts.is_reconnect || facts.has_later_vm) {
+    if (facts.kind == ClientKind::kBootedVm) vm.boot_sequence = state_file_.content().assignment().sequence();
+    return;
+  }
+  // It was admitted because neither host had a VM, so it precedes each VM that the peer runs from now on.
+  vm.record.set_start_sequence(1);
+  vm.record.set_is_displaced(!facts.is_on_owner);
+  StoreVm(vm);
 }
 
 void ResumeDetector::RemoveClient(BlockDevice::ClientId client) {
@@ -50,13 +62,16 @@ void ResumeDetector::SetMigrating(bool is_migrating) {
   is_migrating_ = is_migrating;
   if (is_migrating) return;
   has_peer_held_write_ = false;
-  if (stored_.resume().sequence() != 0 || stored_.is_displaced()) {
+  if (stored_.resume().sequence() != 0 || stored_.is_displaced() ||
+      (stored_.process_id() != 0 && !stored_.precedes_migration())) {
+    stored_.set_precedes_migration(true);
     stored_.clear_resume();
     stored_.clear_is_displaced();
     state_file_.StoreWritingVm(stored_);
   }
   for (auto& [process_id, vm] : vms_) {
     vm.record.clear_is_displaced();
+    vm.record.set_precedes_migration(true);
     if (vm.record.start_sequence() == 0) StoreVm(vm);
   }
 }
@@ -84,7 +99,7 @@ bool ResumeDetector::RecordSubmittedWrite(BlockDevice::ClientId client) {
   Vm* const vm = FindVm(client);
   if (vm == nullptr || (vm->record.process_id() == stored_.process_id() && !vm->record.is_displaced()))
     return false;
-  const bool has_resumed = vm->record.is_displaced() && !(vm->is_draining && vm->may_have_successor);
+  const bool has_resumed = vm->record.is_displaced() && !(vm->is_draining && vm->MayHaveSuccessor());
   if (has_resumed) {
     stored_.mutable_resume()->set_source_sequence(vm->GetFirstSequence());
     stored_.mutable_resume()->set_sequence(state_file_.content().assignment().sequence());

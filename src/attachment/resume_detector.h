@@ -22,8 +22,17 @@ class ResumeDetector {
   ResumeDetector(EventLoop& loop, ClientStateFile& state_file)
       : loop_(loop), state_file_(state_file), stored_(state_file.content().writing_vm()) {}
 
+  struct ClientFacts {
+    ClientKind kind = ClientKind::kBootedVm;
+    bool is_reconnect = false;
+    bool has_later_vm = false;  // Another VM may have first connected to this host after it.
+    bool is_on_owner = false;
+  };
+
+  // Call when a process starts a new use of the volume, through either front end.
+  void ForgetVm(uint64_t process_id);
   // Only for the connections of VMs. The other calls ignore other clients.
-  void AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientKind kind, bool is_reconnect);
+  void AddClient(BlockDevice::ClientId client, uint64_t process_id, ClientFacts facts);
   void RemoveClient(BlockDevice::ClientId client);
   void SetMigrating(bool is_migrating);
   // Call when this host gives up the volume, once every received write has started.
@@ -53,13 +62,14 @@ class ResumeDetector {
       return record.start_sequence() != 0 ? record.start_sequence() : boot_sequence;
     }
 
+    bool MayHaveSuccessor() const { return has_later_vm || !record.precedes_migration(); }
+
     pb::WritingVm record;
-    uint64_t boot_sequence = 0;  // At its first connection, unless it is incoming.
+    uint64_t boot_sequence = 0;  // At its reconnect, if it has booted here and has no record.
     bool is_revoked = false;
     // It was busy at the release, so it may be a replaced VM that empties its queue.
     bool is_draining = false;
-    bool may_have_successor =
-        false;  // It has a source, has been absent, or has shared this host with a later VM.
+    bool has_later_vm = false;
     size_t write_count = 0;
     MonotonicTime finish_time;  // Of its last write.
   };

@@ -27,6 +27,16 @@ absl::Status MakeSecondVmError(ProcessIdentity process, std::string_view user, s
                   process.process_id, user, advice));
 }
 
+absl::Status CheckPeerHasNoVm(ProcessIdentity process, PeerVmState state) {
+  if (state == PeerVmState::kPresent) return MakeSecondVmError(process, "on the other host");
+  if (state == PeerVmState::kNone) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("refusing the VM with pid={}: the other host of the migration does not answer, and may "
+                  "have a VM. If it "
+                  "has none, detach that host with --force",
+                  process.process_id));
+}
+
 }  // namespace
 
 ClientRegistry::ClientRegistry(const std::filesystem::path& run_directory, VolumeId volume_id)
@@ -54,6 +64,7 @@ absl::Status ClientRegistry::LoadEntries() {
   text.clear();
   successions_.clear();
   for (uint64_t guest_id = 0, value = 0; text >> keyword >> guest_id >> value; text >> keyword) {
+    if (keyword == "latest") latest_vm_id_ = guest_id;
     if (keyword == "precedes") successions_.push_back({guest_id, value});
     for (Entry& entry : entries) {
       if (keyword == "kind" && entry.process.Encode() == guest_id)
@@ -88,6 +99,7 @@ absl::Status ClientRegistry::StoreEntries() {
     append_line(fmt::format("+ kind {} {}", entry.process.Encode(), static_cast<int>(entry.kind)));
   for (const Succession& succession : successions_)
     append_line(fmt::format("+ precedes {} {}", succession.predecessor_id, succession.successor_id));
+  append_line(fmt::format("+ latest {} 0", latest_vm_id_));
   text.resize((std::max({text.size(), file_size_, kPageSize}) + kPageSize - 1) / kPageSize * kPageSize, ' ');
   if (!file_.IsOpen()) file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   int error_number = errno;
@@ -131,7 +143,7 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
       entries_, [&](const Entry& other) { return other.is_lost && other.process == process; });
   const bool is_reconnect = entry != entries_.end();
   if (is_reconnect) {
-    if (const absl::Status status = CheckReturningClient(*entry, context.return_sequence); !status.ok()) {
+    if (const absl::Status status = CheckReturningClient(*entry, context); !status.ok()) {
       entry->refusal_time = absl::Now();
       return status;
     }
@@ -141,6 +153,7 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
     if (entry == entries_.end()) {
       SW_RETURN_IF_ERROR(CheckNewClient(process, context));
       RecordPredecessors(process);
+      if (IsVm(context.kind)) latest_vm_id_ = process.Encode();
     }
     entry = entries_.emplace(entry);
   }
@@ -171,17 +184,13 @@ absl::Status ClientRegistry::CheckNewClient(ProcessIdentity process, const Conne
     return MakeSecondVmError(process, fmt::format("with pid={}", *vm_id),
                              ", or if it has lost its connection, detach and attach the volume");
   }
-  if (context.peer_vm_state == PeerVmState::kPresent) return MakeSecondVmError(process, "on the other host");
-  if (context.peer_vm_state == PeerVmState::kNone) return absl::OkStatus();
-  return absl::UnavailableError(
-      fmt::format("refusing the VM with pid={}: the other host of the migration does not answer, and may "
-                  "have a VM. If it "
-                  "has none, detach that host with --force",
-                  process.process_id));
+  return CheckPeerHasNoVm(process, context.peer_vm_state);
 }
 
 // A detach lets a new VM or a device use the volume while the former VM is absent.
-absl::Status ClientRegistry::CheckReturningClient(const Entry& client, uint64_t return_sequence) const {
+absl::Status ClientRegistry::CheckReturningClient(const Entry& client,
+                                                  const ConnectionContext& context) const {
+  const uint64_t return_sequence = context.return_sequence;
   if (!IsVm(client.kind) || !IsAbsent(client.process)) return absl::OkStatus();
   if (device_guest_id_) return MakeMappedError("the VM with", client.process);
   bool is_earlier = true;
@@ -193,7 +202,11 @@ absl::Status ClientRegistry::CheckReturningClient(const Entry& client, uint64_t 
     if (!other.is_lost || !IsCurrentVm(client, return_sequence))
       return MakeSecondVmError(client.process, fmt::format("with pid={}", other.process.process_id));
   }
-  return absl::OkStatus();
+  // That later VM may have migrated since.
+  const bool has_later_vm = latest_vm_id_ != 0 && latest_vm_id_ != client.process.Encode();
+  return has_later_vm && !IsCurrentVm(client, return_sequence)
+             ? CheckPeerHasNoVm(client.process, context.peer_vm_state)
+             : absl::OkStatus();
 }
 
 absl::Status ClientRegistry::CheckNewDevice(uint64_t return_sequence) const {
@@ -230,6 +243,14 @@ void ClientRegistry::RecordLostConnection(uint64_t guest_id) {
   if (entry == entries_.end()) return;
   entries_.insert(entry, *entry)->is_lost = true;
   CommitChange();
+}
+
+absl::Status ClientRegistry::AddLostConnection(ProcessIdentity process, ClientKind kind, uint64_t sequence) {
+  SW_RETURN_IF_ERROR(SynchronizeFile());
+  if (HasRecord(process)) return absl::OkStatus();
+  entries_.push_back({process, sequence, kind});
+  CommitChange();
+  return SynchronizeFile();
 }
 
 void ClientRegistry::RetainConnections() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <list>
 #include <memory>
@@ -46,6 +47,8 @@ class ClientRegistry {
                                                       const ConnectionContext& context);
   // Call when the host ends an open connection, before the result of AddConnection is destroyed.
   void RecordLostConnection(uint64_t guest_id);
+  // For a connection that an earlier daemon has not recorded. Has no effect on a process with a record.
+  absl::Status AddLostConnection(ProcessIdentity process, ClientKind kind, uint64_t sequence);
   // Records every open connection as lost.
   void RetainConnections();
 
@@ -68,6 +71,11 @@ class ClientRegistry {
   // `return_sequence`.
   std::optional<uint64_t> FindCurrentVm(uint64_t return_sequence) const;
   ClientKind GetClientKind(uint64_t guest_id) const;
+  bool HasRecord(ProcessIdentity process) const {
+    return std::ranges::count(entries_, process, &Entry::process) > 0;
+  }
+  // False only if no other VM has first connected after this one.
+  bool MayHaveLaterVm(uint64_t guest_id) const { return guest_id != latest_vm_id_; }
   // True if an open connection of the process has replaced a lost one.
   bool HasReconnected(uint64_t guest_id) const;
   // Returns the `guest_id` of each lost connection that is not revoked.
@@ -106,7 +114,7 @@ class ClientRegistry {
   void CommitChange();
   absl::Status RefuseIfRevoked(uint64_t guest_id);
   absl::Status CheckNewClient(ProcessIdentity process, const ConnectionContext& context) const;
-  absl::Status CheckReturningClient(const Entry& client, uint64_t return_sequence) const;
+  absl::Status CheckReturningClient(const Entry& client, const ConnectionContext& context) const;
   bool IsCurrentVm(const Entry& entry, uint64_t return_sequence) const;
   void RecordPredecessors(ProcessIdentity process);
   absl::Status AdmitProcessWrite(uint64_t guest_id, uint64_t return_sequence);
@@ -122,6 +130,7 @@ class ClientRegistry {
   std::list<Entry> entries_;                    // In the order of their first connections, as in the file.
   std::vector<ProcessIdentity> unplugged_vms_;  // Incoming VMs that have closed their connections.
   std::vector<Succession> successions_;
+  uint64_t latest_vm_id_ = 0;  // 0 if it is unknown.
   std::optional<uint64_t> device_guest_id_;
   absl::flat_hash_set<uint64_t> admitted_writers_;  // Caches AdmitWrite until the next change.
   CallbackScope scope_;

@@ -213,6 +213,7 @@ void GuestSockets::AdmitAfterExchange(WaitingClient client) {
         CloseConnectionsWithoutPermit();
         attachment_.CancelAbandonedRequests();
         const pb::Assignment& assignment = attachment_.assignment();
+        if (!clients_.HasRecord(client.process)) attachment_.router().ForgetVm(client.process.Encode());
         auto registration =
             clients_.AddConnection(client.process, {.kind = client.kind,
                                                     .sequence = assignment.sequence(),

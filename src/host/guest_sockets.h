@@ -56,9 +56,8 @@ class GuestSockets final : private DeviceMapping::Owner {
   bool HasFinalRequests();
   size_t CountFinalWrites() const { return nbd_server_.CountFinalWrites(); }
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const;
-  bool HasVm() const {
-    return clients_.FindCurrentVm(attachment_.assignment().return_sequence()).has_value();
-  }
+  // Also counts a VM from before a detach, which may still reconnect.
+  bool HasVm() const { return clients_.FindCurrentVm(/*return_sequence=*/0).has_value(); }
   std::vector<uint32_t> ListRefusedProcesses() const { return clients_.ListRefusedProcesses(); }
   bool HasLostClient() const { return clients_.HasLostClient(); }
   bool IsListening() const { return nbd_listener_ != nullptr; }

@@ -9,6 +9,7 @@
 #include "host/host_metrics.h"
 #include "host/host_service.h"
 #include "host/private_directory.h"
+#include "host/unrecorded_clients.h"
 #include "proto/node.grpc.pb.h"
 #include "service/daemon.h"
 #include "service/failover_client.h"
@@ -19,6 +20,16 @@ namespace {
 
 // Others may traverse the directory; each socket's own permissions decide who connects.
 constexpr auto kSocketDirectoryPermissions = static_cast<std::filesystem::perms>(0711);
+
+absl::Status RecordClientsOfEarlierRelease(const HostConfig& config, const StateDirectory& state_directory) {
+  SW_ASSIGN_OR_RETURN(const auto state_files, state_directory.LoadFiles());
+  std::map<VolumeId, uint64_t> sequences;
+  for (const auto& state_file : state_files) {
+    const pb::Assignment& assignment = state_file->content().assignment();
+    sequences[assignment.layout().volume_id()] = assignment.sequence();
+  }
+  return RecordRunningVms(config.run_directory, config.sockets.directory, sequences);
+}
 
 absl::Status ServeVolumes(const HostContext& context, const std::shared_ptr<AddressCache>& address_cache) {
   RevocationFile revocations(context.config.run_directory, context.config.node);
@@ -62,7 +73,10 @@ absl::Status RunHost(const std::filesystem::path& config_path) {
   SW_ASSIGN_OR_RETURN(auto config, ReadHostConfig(config_path));
   SW_ASSIGN_OR_RETURN(const RpcTransport transport, InitializeDaemon(config.node));
 
+  const bool has_unrecorded_clients = MayHaveUnrecordedClients(config.run_directory);
   SW_ASSIGN_OR_RETURN(const auto state_directory, StateDirectory::Open(config.run_directory));
+  if (has_unrecorded_clients) SW_RETURN_IF_ERROR(RecordClientsOfEarlierRelease(config, state_directory));
+  MarkClientsRecorded(config.run_directory).IgnoreError();  // A full file system must not stop the guests.
   SW_ASSIGN_OR_RETURN(
       const auto socket_lock,
       LockPrivateDirectory(config.sockets.directory, kSocketDirectoryPermissions, "sockets.lock"));

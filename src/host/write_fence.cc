@@ -7,7 +7,8 @@ namespace sidewinder {
 void WriteFence::AddClient(ClientId client, uint64_t process_id) {
   guest_ids_[client] = process_id;
   attachment_.router().RegisterClient(client, process_id, clients_.GetClientKind(process_id),
-                                      clients_.HasReconnected(process_id));
+                                      clients_.HasReconnected(process_id),
+                                      clients_.MayHaveLaterVm(process_id));
 }
 
 void WriteFence::RemoveClient(ClientId client) {

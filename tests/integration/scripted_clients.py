@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from harness import wait_until
+from harness import SIDEWINDER_EXECUTABLE, wait_until
 
 BLOCK_SIZE = 4096
 OLD_DATA, NEW_DATA = b"old".ljust(BLOCK_SIZE), b"new".ljust(BLOCK_SIZE)
@@ -33,6 +33,20 @@ def attach_with_standby(cluster, name="vol0", owner="host0"):
 def restart_node(cluster, name):
     cluster.run("cluster", "stop", name)
     cluster.run("cluster", "start", name)
+
+
+def start_wrapped_host(cluster, exit_stack, prefix):
+    """Runs the daemon of host0 through the command `prefix`, and returns that command's process."""
+    command = [*prefix, SIDEWINDER_EXECUTABLE, "host", "--config", cluster.directory / "host0/host.toml"]
+    process = subprocess.Popen(command)
+    exit_stack.callback(process.wait)
+    exit_stack.callback(process.kill)
+    return process
+
+
+def wait_for_nbd_socket(attachment):
+    probe = ["nbdinfo", "--size", attachment["nbd_uri"]]
+    wait_until(lambda: subprocess.run(probe, capture_output=True).returncode == 0, "the daemon listens")
 
 
 def list_proxy_ids(cluster, host="host0"):

@@ -5,8 +5,8 @@
 // - another process has written between its detach and its reconnect,
 // - a VM that connected to its host later has written, or
 // - its source has resumed and written after this process's first write arrived. A source that has never
-//   written must have booted on the owner. One that is incoming or has been absent, or that a later VM has
-//   joined on its host, must be idle when that host gives up the volume.
+//   written must not have arrived in this migration. One that has, or that a later VM has joined on its host,
+//   must be idle when that host gives up the volume.
 // A tool does not write beside a VM of its host that may still write.
 // Progress: the running VM is revoked only after a detach. This assumes that a VM with a
 // queued write counts as busy. If it is absent, WaitingWriters holds that write instead.
@@ -56,11 +56,11 @@ struct Process {
   WritePhase write_phase = WritePhase::kIdle;
   bool has_written = false;
   uint8_t start_rank = 0;  // Orders WritingVm.start_sequence, and is 0 without one.
-  uint8_t boot_rank = 0;   // The same for the sequence at which it has booted.
   bool is_displaced = false;
   bool is_draining = false;
   bool is_incoming = false;
-  bool may_have_successor = false;
+  bool has_later_vm = false;
+  bool may_be_destination = false;  // It has connected with -incoming during this migration.
   bool has_no_source = false;
   bool has_revocation = false;  // The peer's VM revokes it, and its own host does not know yet.
 
@@ -107,7 +107,7 @@ class ClientFencingModel final : public StateSearch<State> {
     for (const uint8_t host : {0, 1}) ExploreHost(state, host);
   }
 
-  static uint8_t GetFirstRank(const Process& vm) { return vm.start_rank != 0 ? vm.start_rank : vm.boot_rank; }
+  static bool MayHaveSuccessor(const Process& vm) { return vm.has_later_vm || vm.may_be_destination; }
 
   static bool IsAttached(const State& state, uint8_t host) {
     return host == state.owner || host == state.standby;
@@ -125,8 +125,6 @@ class ClientFencingModel final : public StateSearch<State> {
             "reconnect process", index, [&](State& next) {
               next.processes[index].is_connected = true;
               next.processes[index].is_detached = false;
-              next.processes[index].may_have_successor = !process.is_tool;
-              if (process.is_draining) next.processes[index].undone_index = kNone;
             });
     AddStep(process.is_connected && !process.is_revoked && process.write_phase == WritePhase::kQueued,
             "send write of process", index, [&](State& next) { AdmitWrite(next, index); });
@@ -139,7 +137,7 @@ class ClientFencingModel final : public StateSearch<State> {
       revoked.is_revoked = true;
       if (process.host != state.owner) revoked.write_phase = WritePhase::kIdle;
     });
-    AddStep(index != state.running_index, "kill process", index,
+    AddStep(index != state.running_index || state.standby != kNone, "kill process", index,
             [&](State& next) { next.processes[index] = {}; });
   }
 
@@ -158,8 +156,8 @@ class ClientFencingModel final : public StateSearch<State> {
     const bool is_waiting = is_intact && !process.has_run && index == state.process_count - 1;
     AddStep(is_waiting, "terminate the running VM, and boot process", index,
             [&](State& next) { run_vm(next, kNone); });
-    AddStep(is_waiting && GetFirstRank(process) == 0 && running.write_phase == WritePhase::kIdle &&
-                running.host != process.host && !running.is_revoked && !running.has_revocation,
+    AddStep(is_waiting && process.start_rank == 0 && running.write_phase == WritePhase::kIdle &&
+                running.host == 1 - process.host && !running.is_revoked && !running.has_revocation,
             "migrate to process", index, [&](State& next) { run_vm(next, state.running_index); });
     const bool has_successor = std::ranges::any_of(state.processes, [&](const Process& other) {
       return &other > &process && other.host == process.host && other.has_run;
@@ -215,14 +213,13 @@ class ClientFencingModel final : public StateSearch<State> {
   }
 
   void DetectResume(State& state, Process& vm) const {
-    const uint8_t first_rank = GetFirstRank(vm);
+    const uint8_t first_rank = vm.start_rank;
     if (vm.start_rank == 0) vm.start_rank = ++state.last_start_rank;
-    vm.boot_rank = 0;
     const bool is_displaced = std::exchange(vm.is_displaced, false);
     if (bug_ != PlantedBug::kDestinationRevokesSource && !is_displaced) return;
     for (Process& other : state.processes) {
       if (vm.is_draining && bug_ != PlantedBug::kBusyVmCountsAsSource &&
-          (!other.is_incoming || (vm.may_have_successor && bug_ != PlantedBug::kBusyVmIgnoresSuccessor) ||
+          (!other.is_incoming || (MayHaveSuccessor(vm) && bug_ != PlantedBug::kBusyVmIgnoresSuccessor) ||
            bug_ == PlantedBug::kBusySourceSparesDestination))
         continue;
       const uint8_t min_rank = bug_ == PlantedBug::kDestinationRevokesSource ? 0 : first_rank;
@@ -234,9 +231,9 @@ class ClientFencingModel final : public StateSearch<State> {
   static void ReleaseVolume(State& state) {
     for (Process& process : state.processes) {
       if (process.host != state.owner) continue;
-      process.is_displaced = GetFirstRank(process) != 0;
+      process.is_displaced = process.start_rank != 0;
       process.is_draining = process.write_phase != WritePhase::kIdle;
-      if (process.is_draining && process.may_have_successor) process.undone_index = kNone;
+      if (process.is_draining && MayHaveSuccessor(process)) process.undone_index = kNone;
     }
   }
 
@@ -279,7 +276,7 @@ class ClientFencingModel final : public StateSearch<State> {
   static void RecordNewVm(State& state, uint8_t host) {
     for (Process& process : state.processes) {
       if (process.host != host || process.is_tool) continue;
-      process.may_have_successor = true;
+      process.has_later_vm = true;
       if (process.is_draining) process.undone_index = kNone;
     }
   }
@@ -294,15 +291,20 @@ class ClientFencingModel final : public StateSearch<State> {
                     .is_tool = is_tool,
                     .is_connected = true,
                     .start_rank = is_tool || state.standby != kNone ? uint8_t{0} : ++next.last_start_rank,
-                    .may_have_successor = !is_tool && state.standby != kNone};
+                    .may_be_destination = !is_tool && state.standby != kNone};
               });
     }
-    AddStep(IsAttached(state, host) && state.standby != kNone && state.process_count < kProcessCount,
-            "start VM without -incoming on host", host, [&](State& next) {
-              RecordNewVm(next, host);
-              next.processes[next.process_count++] = {
-                  .host = host, .is_connected = true, .boot_rank = ++next.last_start_rank};
-            });
+    const bool has_vm = std::ranges::any_of(state.processes, [&](const Process& process) {
+      return process.host != kNone && !process.is_tool && !process.is_revoked &&
+             (process.host != host || !process.is_detached);
+    });
+    AddStep(
+        IsAttached(state, host) && state.standby != kNone && state.process_count < kProcessCount && !has_vm,
+        "start VM without -incoming on host", host, [&](State& next) {
+          RecordNewVm(next, host);
+          next.processes[next.process_count++] = {
+              .host = host, .is_connected = true, .start_rank = 1, .is_displaced = host != state.owner};
+        });
     const bool has_revocation = std::ranges::any_of(state.processes, [&](const Process& process) {
       return process.host == host && process.has_revocation;
     });
@@ -336,7 +338,7 @@ class ClientFencingModel final : public StateSearch<State> {
           process.is_revoked |= process.host == host;
           process.is_replaced &= process.host == host;
         }
-        process.is_displaced = false;
+        process.is_displaced = process.may_be_destination = false;
         process.undone_index = kNone;
       }
       if (host == state.owner) next.owner = state.standby;

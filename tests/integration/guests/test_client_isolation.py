@@ -10,9 +10,10 @@ import time
 import pytest
 
 from case_helpers import MIB, check_promise
+from harness import wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, MAX_WAIT, NEW_DATA, RawNbdClient, ScriptedGuest, attach_volume,
-                              measure_wait)
+                              measure_wait, start_wrapped_host)
 
 GET_FEATURES, SET_FEATURES, SET_MEM_TABLE, SET_VRING_NUM, SET_VRING_ADDR = 1, 2, 5, 8, 9
 SET_VRING_KICK, SET_VRING_CALL = 12, 13
@@ -109,3 +110,21 @@ def test_libblkio_zeroes_more_than_the_advertised_length(attachment, command):
     result = subprocess.run([*unpack_qemu("trixie", "qemu-io"), "--image-opts", options + ",discard=unmap",
                              "-c", f"{command} 0 1536M"], capture_output=True, text=True, timeout=60)
     check_promise(result.returncode == 0, result.stdout + result.stderr)
+
+
+def test_client_whose_command_line_blocks_delays_no_other_client(cluster, attachment, exit_stack):
+    """A FIFO stands for the command line of a process that holds the lock of its memory map."""
+    fifo_path = cluster.directory / "command_line"
+    os.mkfifo(fifo_path)
+    script = f'mount --bind {fifo_path} /proc/{os.getpid()}/cmdline && exec "$@"'
+    prefix = ["unshare", "--mount", "sh", "-c", script, "sh"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this user cannot mount a file")
+    cluster.run("cluster", "stop", "host0")
+    start_wrapped_host(cluster, exit_stack, prefix)
+    command = ["timeout", "-sKILL", "10", "qemu-io", "-f", "raw", "-c", "write 0 4k", attachment["nbd_uri"]]
+    wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the daemon serves")
+    connection = exit_stack.enter_context(socket.socket(socket.AF_UNIX))
+    connection.connect(attachment["nbd_uri"].split("socket=")[1])
+    with open(fifo_path, "wb"):  # Returns once the daemon reads it.
+        check_promise(subprocess.run(command).returncode == 0, "the other client waits")

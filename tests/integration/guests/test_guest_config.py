@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from case_helpers import wait_for_promise
+from case_helpers import known_bug, wait_for_promise
 from harness import connect_nbd, wait_until
 from scripted_clients import kill_proxies
 
@@ -59,8 +59,11 @@ def test_default_xml_reconnects_on_debian_libvirt(cluster, run_virsh):
     assert f"path={attachment['vhost_user_socket_path']},reconnect=1" in qemu_command
 
 
-@pytest.mark.parametrize("is_restored", [True, False])
-def test_hot_plugged_disk_reconnects(cluster, exit_stack, libvirt_directory, run_virsh, is_restored):
+@pytest.mark.parametrize("is_restored, kills_proxy", [
+    (True, True), (False, False), pytest.param(False, True, marks=known_bug(
+        "libvirt 9.0 drops the option to reconnect at a hot plug", r"timeout=4s .* QEMU is connected"))])
+def test_hot_plugged_disk_reconnects(cluster, exit_stack, libvirt_directory, run_virsh, is_restored,
+                                     kills_proxy):
     def link_socket():
         """Makes the socket accessible to libvirt's user."""
         os.link(socket_path, link_path + ".new")
@@ -86,7 +89,7 @@ def test_hot_plugged_disk_reconnects(cluster, exit_stack, libvirt_directory, run
     run_virsh("reset", "guest")  # The firmware starts the device.
     time.sleep(3)
     cluster.run("cluster", "stop", "host0")
-    if is_restored:  # Only this QEMU has the option to reconnect.
+    if kills_proxy:  # Only a restored QEMU has the option to reconnect.
         kill_proxies(cluster)
         wait_until(lambda: not is_connected(), "QEMU is disconnected")
     cluster.run("cluster", "start", "host0")

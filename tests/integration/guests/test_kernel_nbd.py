@@ -5,7 +5,7 @@ from contextlib import contextmanager, suppress
 
 import pytest
 
-from case_helpers import get_released_executable, wait_for_promise
+from case_helpers import check_promise, get_released_executable, known_bug, wait_for_promise
 from harness import MAX_GUEST_WAIT_MS, SIDEWINDER_EXECUTABLE, wait_until
 from harness.host_guest import HostGuest
 
@@ -342,6 +342,8 @@ def interrupt_resize(guest, process_id, path, command):
     pytest.fail("no pause fell into the driver's wait")
 
 
+@known_bug("the driver accepts no reconnect while a resize waits for requests",
+           "the kill has failed requests of the resized device", is_race=True)
 @pytest.mark.isolated
 def test_daemon_that_is_killed_during_a_resize_exits():
     with HostGuest("linux-image-6.12-cloud-amd64") as guest:
@@ -377,6 +379,7 @@ def test_daemon_that_is_killed_during_a_resize_exits():
         start_host(guest, "host0")
         wait_until(lambda: run_check(guest, "test -s /tmp/status"), "the write ends")
         assert (guest.run("cat /tmp/status"), read_text(guest, path)) == ("0\n", "late")
+        check_promise(not guest.list_io_errors(), "the kill has failed requests of the resized device")
 
 
 @pytest.mark.isolated

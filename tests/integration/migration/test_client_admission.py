@@ -1,6 +1,7 @@
 """A host refuses a VM that another host's guest has replaced, and no other VM."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -13,7 +14,7 @@ from control_helpers import list_check_codes
 from harness import SIDEWINDER_EXECUTABLE, wait_until
 from restore_helpers import restore_etcd, retry_command, save_snapshot, wait_for_recovery
 from scripted_clients import (NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume, measure_wait,
-                              pause_proxy, restart_node)
+                              pause_proxy, restart_node, start_wrapped_host)
 
 
 @pytest.fixture
@@ -185,10 +186,7 @@ def test_daemon_in_a_pid_namespace_refuses_the_replaced_vm(cluster, exit_stack):
     if subprocess.run([*prefix, "true"]).returncode != 0:
         pytest.skip("this user cannot create a PID namespace")
     cluster.run("cluster", "stop", "host0")
-    daemon = subprocess.Popen([*prefix, SIDEWINDER_EXECUTABLE, "host", "--config",
-                               cluster.directory / "host0/host.toml"])
-    exit_stack.callback(daemon.wait)
-    exit_stack.callback(daemon.kill)
+    start_wrapped_host(cluster, exit_stack, prefix)
     retry_command(cluster, "volume", "attach", "vol0", "--host", "host0")
     old_guest = start_writing_guest(exit_stack, cluster.get_volume("vol0")["attachment"])
     with RawNbdClient(reattach_volume(cluster, "host1")) as client:
@@ -200,9 +198,12 @@ def test_daemon_in_a_pid_namespace_refuses_the_replaced_vm(cluster, exit_stack):
         check_new_data_remains(client, duration=1)
 
 
-def run_previous_release(cluster):
-    cluster.executable = get_released_executable("bb4060c")
-    restart_node(cluster, "host0")
+def run_previous_release(cluster, commit="bb4060c"):
+    cluster.executable = get_released_executable(commit)
+    cluster.run("cluster", "stop", "host0")
+    if commit == "da9f91e":  # No later release has run since the boot.
+        shutil.rmtree(cluster.directory / "host0/run")
+    cluster.run("cluster", "start", "host0")
     cluster.executable = SIDEWINDER_EXECUTABLE
 
 
@@ -214,8 +215,10 @@ def attach_to_restarted_host(cluster):
 
 @pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
 @pytest.mark.parametrize("has_state_file", [False, True])
-def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stack, frontend, has_state_file):
-    run_previous_release(cluster)
+@pytest.mark.parametrize("commit", ["da9f91e", "bb4060c"])
+def test_vm_that_was_replaced_before_the_upgrade_cannot_write(cluster, exit_stack, frontend, has_state_file,
+                                                              commit):
+    run_previous_release(cluster, commit)
     old_guest = start_writing_guest(exit_stack, attach_to_restarted_host(cluster), frontend)
     if not has_state_file:
         cluster.run("volume", "detach", "vol0")
@@ -265,6 +268,13 @@ def test_current_vm_continues_after_the_upgrade_and_downgrade_of_its_host(cluste
     restart_node(cluster, "host0")
     check_guest_is_admitted(guest)
     run_previous_release(cluster)
+    check_guest_is_admitted(guest)
+
+
+def test_current_vm_of_a_release_without_client_records_continues(cluster, exit_stack):
+    run_previous_release(cluster, "da9f91e")
+    guest = start_writing_guest(exit_stack, attach_to_restarted_host(cluster), "nbd")
+    restart_node(cluster, "host0")
     check_guest_is_admitted(guest)
 
 

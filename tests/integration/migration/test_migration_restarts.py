@@ -546,8 +546,10 @@ def test_paused_guest_keeps_its_disk_through_a_restart(cluster, attachments, sou
     assert source.read_data() == NEW_DATA
 
 
-def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination):
-    cluster.run("cluster", "stop", "host0")
+@pytest.mark.parametrize("kills_proxy", [False, pytest.param(True, marks=known_bug(
+    "QEMU saves a disconnected disk with a request as inconsistent", "the destination QEMU has exited"))])
+def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination, kills_proxy):
+    stop_host_and_proxies(cluster) if kills_proxy else cluster.run("cluster", "stop", "host0")
     source.submit_request(0, source.WRITE, 0, data=NEW_DATA)
     source.run_qmp("stop")
     cluster.run("cluster", "start", "host0")
@@ -558,9 +560,11 @@ def test_paused_guest_migrates_after_daemon_returns(cluster, source, destination
     check_promise(destination.process.poll() is None, "the destination QEMU has exited")
 
 
+@pytest.mark.parametrize("kills_proxy", [False, pytest.param(True, marks=known_bug(
+    "QEMU saves a disconnected disk with a request as inconsistent", "the restoring QEMU has exited"))])
 def test_guest_that_is_paused_before_its_reconnect_can_be_saved_and_restored(cluster, exit_stack, attachments,
-                                                                             source):
-    cluster.run("cluster", "stop", "host0")
+                                                                             source, kills_proxy):
+    stop_host_and_proxies(cluster) if kills_proxy else cluster.run("cluster", "stop", "host0")
     source.submit_request(0, source.READ, 0, len(NEW_DATA))
     source.run_qmp("stop")
     cluster.run("cluster", "start", "host0")
@@ -575,9 +579,11 @@ def test_guest_that_is_paused_before_its_reconnect_can_be_saved_and_restored(clu
     check_promise(guest.process.poll() is None, "the restoring QEMU has exited")
 
 
-def test_qemu_11_survives_a_save_while_the_daemon_is_down(cluster, exit_stack, attachments):
+@pytest.mark.parametrize("kills_proxy", [False, pytest.param(True, marks=known_bug(
+    "QEMU 11.1 crashes if it saves a disconnected disk", "the source QEMU has crashed"))])
+def test_qemu_11_survives_a_save_while_the_daemon_is_down(cluster, exit_stack, attachments, kills_proxy):
     guest = ScriptedGuest(exit_stack, attachments[0], "vhost-user", command=unpack_qemu("trixie-backports"))
-    cluster.run("cluster", "stop", "host0")
+    stop_host_and_proxies(cluster) if kills_proxy else cluster.run("cluster", "stop", "host0")
     guest.run_qmp("stop")
     guest.run_qmp("migrate", uri="exec:cat >/dev/null")
     time.sleep(2)

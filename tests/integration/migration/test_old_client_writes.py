@@ -295,7 +295,8 @@ def test_final_write_on_an_owner_that_reaches_no_server_blocks_no_handover(start
         check_promise(measure_wait(lambda: client.write_data(MIB, NEW_DATA)) < 6, "the write waits")
 
 
-def test_final_write_on_a_former_owner_runs_or_is_counted_after_a_restart_of_the_new_one(start_cluster):
+@known_bug("a daemon does not store which ranges it has written", "the final write was dropped and counted")
+def test_final_write_on_a_former_owner_runs_after_a_restart_of_the_new_one(start_cluster):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
     owner, standby = attach_with_standby(cluster)
     cluster.run("cluster", "partition", "host0", "server0,server1")
@@ -307,6 +308,7 @@ def test_final_write_on_a_former_owner_runs_or_is_counted_after_a_restart_of_the
     with RawNbdClient(standby) as client:
         wait_for_promise(lambda: client.read_data() == OLD_DATA or count_discarded_writes(cluster) == 1,
                          "the final write has run or is counted", 6)
+        check_promise(count_discarded_writes(cluster) == 0, "the final write was dropped and counted")
 
 
 @pytest.mark.parametrize("case", ["abandoned write", "read", "throttled write", "before the standby"])
@@ -794,9 +796,11 @@ def submit_writes_and_terminate(guest, write_count=40):
     return (write_count - 1) * BLOCK_SIZE
 
 
-@pytest.mark.parametrize("case", ["resumes at once", "has never written"])
+@pytest.mark.parametrize("case", ["resumes at once", "has never written", "booted on the standby"])
 def test_terminated_destination_spares_a_source_with_a_single_write(cluster, exit_stack, case):
     owner, standby = attach_with_standby(cluster)
+    if case == "booted on the standby":
+        cluster.run("volume", "handover", "vol0", "--host", "host1")
     source = ScriptedGuest(exit_stack, owner, "nbd")
     destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
     source.migrate_to(destination, cluster.directory)
@@ -816,10 +820,19 @@ def test_terminated_destination_spares_a_source_with_a_single_write(cluster, exi
         check_promise(client.read_data(offset) == NEW_DATA, "the destination has overwritten its source")
 
 
-def test_terminated_destination_spares_a_source_that_is_busy_at_the_handover(start_cluster, exit_stack):
+@pytest.mark.parametrize("has_earlier_events", [False, True])
+def test_terminated_destination_spares_a_source_that_is_busy_at_the_handover(start_cluster, exit_stack,
+                                                                             has_earlier_events):
     cluster = start_cluster(servers=2, hosts=2, enable_partitions=True)
-    owner, standby = attach_with_standby(cluster)
-    source = ScriptedGuest(exit_stack, owner, "nbd")
+    cluster.create_volume("vol0", "1G")
+    owner = attach_volume(cluster, "host0")
+    if has_earlier_events:  # The source has arrived by migration, and has reconnected.
+        source = replace_vm(cluster, exit_stack, ScriptedGuest(exit_stack, owner, "nbd"), owner)
+        restart_node(cluster, "host0")
+        source.read_data()
+    standby = attach_volume(cluster, "host1", "--standby")
+    if not has_earlier_events:
+        source = ScriptedGuest(exit_stack, owner, "nbd")
     destination = ScriptedGuest(exit_stack, standby, "nbd", "-incoming", "defer")
     source.migrate_to(destination, cluster.directory)
     for server in ("server0", "server1"):

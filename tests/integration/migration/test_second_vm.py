@@ -11,11 +11,11 @@ from pathlib import Path
 
 import pytest
 
-from case_helpers import check_promise
-from harness import SIDEWINDER_EXECUTABLE, wait_until
+from case_helpers import check_promise, known_bug, run_disabled_test
+from harness import wait_until
 from harness.debian_programs import unpack_qemu
 from scripted_clients import (BLOCK_SIZE, NEW_DATA, OLD_DATA, RawNbdClient, ScriptedGuest, attach_volume,
-                              restart_node)
+                              restart_node, start_wrapped_host, wait_for_nbd_socket)
 from test_old_client_writes import check_new_data, get_wait_reason, queue_write_on_destination
 
 RENAME_OPTIONS = ("-name", "guest,process=guest")
@@ -188,22 +188,15 @@ def test_hidden_terminated_vm_does_not_overwrite_its_successor(cluster, exit_sta
     if subprocess.run([*prefix, "true"]).returncode != 0:
         pytest.skip("this user cannot mount /proc")
 
-    def start_daemon():
-        daemon = subprocess.Popen([*prefix, SIDEWINDER_EXECUTABLE, "host", "--config",
-                                   cluster.directory / "host0/host.toml"])
-        exit_stack.callback(daemon.wait)
-        exit_stack.callback(daemon.kill)
-        probe = ["nbdinfo", "--size", attachment["nbd_uri"]]
-        wait_until(lambda: subprocess.run(probe, capture_output=True).returncode == 0, "the daemon listens")
-        return daemon
-
     cluster.run("cluster", "stop", "host0")
-    daemon = start_daemon()
+    daemon = start_wrapped_host(cluster, exit_stack, prefix)
+    wait_for_nbd_socket(attachment)
     old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
     old_guest.write_data(0, bytes(BLOCK_SIZE))
     daemon.kill()
     daemon.wait()
-    start_daemon()
+    start_wrapped_host(cluster, exit_stack, prefix)
+    wait_for_nbd_socket(attachment)
     guest = ScriptedGuest(exit_stack, attachment, "nbd")
     old_guest.read_data()
     cluster.run("volume", "limit", "vol0", "--iops", 10)
@@ -227,28 +220,24 @@ def test_vm_in_another_pid_namespace_does_not_overwrite_its_successor(cluster, e
     if tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < (6, 9):
         pytest.skip("this kernel gives such processes no identity")
 
-    def start_daemon():
-        daemon = subprocess.Popen([*prefix, SIDEWINDER_EXECUTABLE, "host", "--config",
-                                   cluster.directory / "host0/host.toml"])
-        exit_stack.callback(daemon.wait)
-        exit_stack.callback(daemon.kill)
-        wait_until(is_listening, "the daemon listens")
-        return daemon
-
-    def is_listening():
-        probe = ["nbdinfo", "--size", attachment["nbd_uri"]]
-        return subprocess.run(probe, capture_output=True).returncode == 0
-
     cluster.run("cluster", "stop", "host0")
-    daemon = start_daemon()
+    daemon = start_wrapped_host(cluster, exit_stack, prefix)
+    wait_for_nbd_socket(attachment)
     old_guest = ScriptedGuest(exit_stack, attachment, "nbd")
     child_id = Path(f"/proc/{daemon.pid}/task/{daemon.pid}/children").read_text()
     os.kill(int(child_id), signal.SIGKILL)
     daemon.wait()
-    start_daemon()
+    start_wrapped_host(cluster, exit_stack, prefix)
+    wait_for_nbd_socket(attachment)
     guest = ScriptedGuest(exit_stack, attachment, "nbd")
     guest.write_data(0, NEW_DATA)
     old_guest.submit_request(0, old_guest.WRITE, 0, data=OLD_DATA)
     wait_until(lambda: cluster.get_volume("vol0")["refused_process_ids"] or guest.read_data() != NEW_DATA,
                "the old VM has reconnected")
     check_new_data(guest)
+
+
+@known_bug("before Linux 6.9, the clients in another PID namespace share one identity",
+           r"Value of: has_successor_written && .*")
+def test_client_without_an_identity_does_not_write_after_its_successor():
+    run_disabled_test("host_test", "*.DISABLED_ClientWithoutAnIdentityDoesNotWriteAfterItsSuccessor")

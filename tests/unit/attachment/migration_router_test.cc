@@ -594,6 +594,33 @@ TEST_F(ResumedSourceTest, SourceThatIsBusyAtTheHandoverRevokesItsDestinationAfte
   EXPECT_THAT(revoked_ids, testing::AllOf(testing::Contains(2), testing::Each(2)));
 }
 
+TEST_F(ResumedSourceTest, BusySourceThatHasMigratedAndReconnectedEarlierRevokesItsDestination) {
+  peer.SetPeer("");
+  peer.SetPeer("host1");
+  peer.RemoveClient(nullptr);
+  peer.RegisterClient(nullptr, 1, client_kind, /*is_reconnect=*/true);
+  is_partitioned = true;
+  peer.WriteZeroes({0, 512}, [](auto) {});
+  RunDestination();
+  owner.CompleteRequests();
+  RunSource();
+  is_partitioned = false;
+  scheduler.RunFor(2s);
+  EXPECT_THAT(revoked_ids, testing::AllOf(testing::Contains(2), testing::Each(2)));
+}
+
+TEST_F(ResumedSourceTest, SourceThatHasBootedOnTheStandbyAndReconnectedRevokesItsDestination) {
+  HandOver(router);
+  peer.RemoveClient(nullptr);
+  peer.RegisterClient(nullptr, 3, ClientKind::kBootedVm);
+  StartDestinationWrite();
+  local_device.CompleteRequests();
+  peer.RemoveClient(nullptr);
+  peer.RegisterClient(nullptr, 3, ClientKind::kBootedVm, /*is_reconnect=*/true);
+  RunSource();
+  EXPECT_THAT(revoked_ids, testing::AllOf(testing::Contains(2), testing::Each(2)));
+}
+
 TEST_F(ResumedSourceTest, SourceResumesAfterAReconnect) {
   RunDestination();
   peer.RemoveClient(nullptr);

@@ -226,6 +226,18 @@ TEST_F(ClientRegistryTest, OnlyOneOfTwoVmsThatThePreviousReleaseHasAdmittedRecon
   EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_)));
 }
 
+TEST_F(ClientRegistryTest, VmFromBeforeADetachDoesNotReconnectIfItsSuccessorMayHaveMigrated) {
+  ASSERT_TRUE(Connect(old_vm_).ok());
+  RestartDaemon();
+  EXPECT_FALSE(registry_->MayHaveLaterVm(old_vm_.Encode()));
+  ASSERT_TRUE(Connect(new_vm_, 11).ok());
+  registrations_.erase(new_vm_.Encode());
+  RestartDaemon();
+  EXPECT_TRUE(registry_->MayHaveLaterVm(old_vm_.Encode()));
+  EXPECT_FALSE(Connect(old_vm_, 11, PeerVmState::kPresent).ok());
+  EXPECT_TRUE(Connect(old_vm_, 11, PeerVmState::kNone).ok());
+}
+
 TEST_F(ClientRegistryTest, OnlyADestinationConnectsUnlessThePeerHasNoVm) {
   EXPECT_TRUE(absl::IsUnavailable(Connect(new_vm_, 10, PeerVmState::kUnknown)));
   EXPECT_TRUE(absl::IsPermissionDenied(Connect(new_vm_, 10, PeerVmState::kPresent)));
