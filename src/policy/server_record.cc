@@ -36,6 +36,7 @@ pb::DiskReport SummarizeDisk(const pb::DiskReport& disk, const pb::ServerReport&
     *summary.mutable_abandoned_replica_ids() = disk.abandoned_replica_ids();
     *summary.mutable_damaged_replica_ids() = disk.damaged_replica_ids();
     *summary.mutable_damage_summaries() = disk.damage_summaries();
+    summary.set_tracks_damage(disk.tracks_damage());
     summary.set_lacks_checksum_space(disk.lacks_checksum_space());
     summary.set_remapped_block_count(disk.remapped_block_count());
     summary.set_spare_block_count(disk.spare_block_count());

@@ -222,11 +222,17 @@ bool HoldsLastSnapshotCopy(const pb::VolumeRecord& volume, const Topology& topol
         replica.condition == ReplicaCondition::kMissing || replica.condition == ReplicaCondition::kRolledBack;
     if (!is_affected(*replica.location) || (is_on_wrong_disk && !is_permanent)) return false;
     if (MayHoldUnknownSnapshots(volume, *replica.location, topology)) return true;
+    // A server before 3.1.0 cannot show that it has the same damage, and must be able to stop for its
+    // upgrade.
+    const bool ignores_damage = !is_permanent && !topology.GetDiskReport(*replica.location).tracks_damage();
     return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
-      return IsSnapshotHolder(snapshot, *replica.location) &&
-             std::ranges::none_of(copies, [&](const ReplicaCopies& other) {
-               return !is_affected(*other.location) && other.CanReplace(snapshot, replica, is_permanent);
-             });
+      const auto remains = [&](const ReplicaCopies& other) {
+        if (is_affected(*other.location)) return false;
+        return ignores_damage && other.GetDamageDigest(snapshot)
+                   ? other.is_confirmed && other.IsAvailable(snapshot)
+                   : other.CanReplace(snapshot, replica, is_permanent);
+      };
+      return IsSnapshotHolder(snapshot, *replica.location) && std::ranges::none_of(copies, remains);
     });
   });
 }

@@ -80,7 +80,8 @@ bool IsInSyncSetKnown(const pb::VolumeRecord& volume, const Topology& topology,
                                 : topology.IsHostUp(volume.owner_host());
 }
 
-// Damage is beyond repair only if each in-sync peer is known to have the same.
+// Damage is beyond repair only if each in-sync peer is known to have the same. A server before 3.1.0 cannot
+// show that, and must still be able to stop for its upgrade.
 bool AwaitsRepair(const ReplicaAssessment& replica, const VolumeHealth& health, const Topology& topology) {
   const pb::ReplicaLocation& location = *replica.location;
   const bool is_suspect =
@@ -89,7 +90,9 @@ bool AwaitsRepair(const ReplicaAssessment& replica, const VolumeHealth& health, 
   if (!is_suspect && digest == 0) return false;
   if (is_suspect && !health.has_damage) return true;
   return std::ranges::any_of(health.replicas, [&](const ReplicaAssessment& peer) {
-    return &peer != &replica && peer.IsInSync() &&
+    const bool is_comparable = topology.GetDiskReport(location).tracks_damage() &&
+                               topology.GetDiskReport(*peer.location).tracks_damage();
+    return &peer != &replica && peer.IsInSync() && (is_comparable || !health.has_damage) &&
            (digest == 0 || topology.GetDamageSummary(*peer.location).head_digest() != digest);
   });
 }

@@ -283,6 +283,7 @@ void DamageTracker::AddSnapshotDamage(std::map<SnapshotKey, RangeSet>& damage) c
 }
 
 void DamageTracker::AddToReport(pb::DiskReport& report) const {
+  report.set_tracks_damage(true);
   if (layers_.empty()) return;
   std::map<SnapshotKey, RangeSet> unknown_ranges = ListStoreSuspects();
   for (const auto& [key, ranges] : store_suspects_) unknown_ranges[key].Remove(ranges);

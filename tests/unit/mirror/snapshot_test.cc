@@ -703,17 +703,13 @@ class FullDiskDamageScenario : public SharedDamageScenario {
 };
 
 TEST_F(FullDiskDamageScenario, RepairEjectsNoReplicaForLackOfSpace) {
-  server1_.Crash();
-  server1_.Start();
-  WaitUntilSettled();
-  const size_t ejection_count = ListEjections().size();
   server1_.FillDisk(0);
   ASSERT_TRUE(world_.WaitUntil(
       [&] { return GetDiskReport(server1_).allocated_bytes() == GetDiskReport(server1_).capacity_bytes(); }));
   world_.FindOwner(kVolumeId)->product().Scrub([](const auto&) {});
   world_.RunFor(30s);
   EXPECT_GT(GetStatus().mirror_counters().repaired_bytes(), 0);
-  EXPECT_EQ(ListEjections().size(), ejection_count);
+  EXPECT_THAT(ListEjections(), testing::IsEmpty());
   Read();
   server1_.ClearFaults();
   ExpectEqualReplicas();

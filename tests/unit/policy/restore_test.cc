@@ -29,6 +29,7 @@ class RestoreTest : public testing::Test {
       pb::StoredReplica& stored = *listing.add_replicas();
       stored.set_disk_id(MakeTestLocation(replica_id, server_index).disk_id());
       stored.set_replica_id(replica_id);
+      stored.set_is_clone(is_clone_);
       stored.set_volume_id(volume_.layout().volume_id());
       stored.set_label(MakeReplicaLabel(volume_.layout(), volume_, position_).SerializeAsString());
       *stored.mutable_grant() = grant_;
@@ -65,6 +66,7 @@ class RestoreTest : public testing::Test {
   FleetInventory inventory_;
   pb::EtcdPosition position_;
   pb::StoredGrant grant_;
+  bool is_clone_ = false;
 };
 
 TEST_F(RestoreTest, WaitsOnlyForItsOwnServersAndDistrustsCleanFlag) {
@@ -256,6 +258,15 @@ TEST_F(RestoreTest, RecoversAnUnopenedVolumeOnlyIfItsCreationWasCommitted) {
   EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::SizeIs(1));
   ListServer(1);
   EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::SizeIs(1)) << "that disk may be old";
+}
+
+TEST_F(RestoreTest, RecoversACloneWhoseCommitMayBeOnAReplicaThatWasNotFound) {
+  is_clone_ = true;
+  position_.Clear();
+  ListServer(1, 2);
+  EXPECT_EQ(inventory_.ListUnknownVolumes({}, topology_).size(), 1);
+  ListServer(0, 1);
+  EXPECT_THAT(inventory_.ListUnknownVolumes({}, topology_), testing::IsEmpty());
 }
 
 TEST_F(RestoreTest, ServingOwnerNeedsItsOtherServerOrProofThatNoneWasSkipped) {

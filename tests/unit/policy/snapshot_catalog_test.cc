@@ -522,6 +522,10 @@ TEST_F(SnapshotCatalogTest, RestoreTakesNoOrderFromAHostsLayout) {
 
 class SnapshotCopiesTest : public SnapshotCatalogTest {
  protected:
+  SnapshotCopiesTest() {
+    for (int index = 0; index < 4; ++index) EditDisk(fleet_, index).set_tracks_damage(true);
+  }
+
   bool IsReady() { return CountDegradedSnapshots(volume_, fleet_.topology) == 0; }
 
   bool BlocksStop(ReplicaId replica_id) {
@@ -641,6 +645,15 @@ TEST_F(SnapshotCopiesTest, DamagedCopyCountsOnlyIfEveryCopyHasTheSameDamage) {
   EXPECT_TRUE(IsReady());
   EXPECT_EQ(std::pair(BlocksStop(1), BlocksStop(2)), std::pair(false, false));
   EXPECT_THAT(PlanStepKinds(), testing::IsEmpty());
+}
+
+TEST_F(SnapshotCopiesTest, SharedDamageDoesNotBlockTheUpgradeOfAServer) {
+  AddSnapshot(1, {1, 2});
+  volume_.mutable_unreadable()->set_total_bytes(kSectorSize);
+  DamageSnapshot(1, 7);
+  EditDisk(fleet_, 0).mutable_damage_summaries(0)->set_head_digest(7);
+  EditDisk(fleet_, 1).set_tracks_damage(false);
+  EXPECT_FALSE(BlocksStop(2));
 }
 
 TEST_F(SnapshotCopiesTest, ReadErrorKeepsAReplacedReplica) {

@@ -202,6 +202,22 @@ TEST_F(SnapshotControlScenario, OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServe
   ExpectSnapshots();
 }
 
+TEST_F(SnapshotControlScenario, OnlyCopyThatARestoreDoesNotListIsFoundWhenItsServerReturns) {
+  const EtcdContent backup = world_.controller().etcd();
+  EjectServer1();
+  ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
+  server1_.ClearFaults();
+  ASSERT_TRUE(world_.scheduler().RunUntil(
+      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
+  server0_.Crash();
+  Write();
+  world_.controller().RestoreEtcd(backup);
+  ASSERT_TRUE(world_.WaitUntil([&] { return !GetVolume().removed_stale_replicas().empty(); }, 600s));
+  ASSERT_FALSE(UsesSnapshots(GetVolume()));
+  server0_.Start();
+  ExpectSnapshots();
+}
+
 TEST_F(SnapshotControlScenario, FailedCreationLeavesNothing) {
   for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(FreezeFault{});
   EXPECT_TRUE(absl::IsFailedPrecondition(TakeSnapshot("failed")));
