@@ -142,6 +142,8 @@ absl::Status ReportOrphans(const ControllerContext& context, const std::string& 
       sightings.next_audit_time = report_time;
       continue;
     }
+    SW_ASSIGN_OR_RETURN(const bool is_kept, KeepOrphanWithLastCopy(context, server, orphan, *stored));
+    if (is_kept) continue;
     bool is_discarded = false;
     if (may_discard) {
       SW_ASSIGN_OR_RETURN(is_discarded, DiscardUnusedOrphan(context, server, orphan, *stored));

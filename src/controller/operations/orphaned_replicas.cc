@@ -7,6 +7,8 @@
 #include "policy/layout_changes.h"
 #include "policy/replica_labels.h"
 #include "policy/restored_layout.h"
+#include "policy/snapshot_health.h"
+#include "protocol/messages.h"
 
 namespace sidewinder {
 namespace {
@@ -46,6 +48,24 @@ bool IsUnusedReplica(const pb::StoredReplica& stored) {
   if (stored.has_record()) return stored.record().ByteSizeLong() == 0;
   return label.disk_hashes_size() == GetLabelReplicaCount(label) && label.etcd_term_id() == 0 &&
          GetHighestGeneration(stored) == 0;
+}
+
+// Adds `stored` to the holders of each snapshot that it has, and of which no other copy is available. Returns
+// false if there is none.
+bool AddHolderOfLastCopies(pb::VolumeRecord& volume, const pb::StoredReplica& stored,
+                           const Topology& topology) {
+  bool has_last_copy = false;
+  for (pb::SnapshotRecord& snapshot : *volume.mutable_catalog()->mutable_snapshots()) {
+    const auto is_copy = [&](const pb::SnapshotCopy& copy) {
+      return IsCompleteCopy(copy) && copy.description().snapshot_id() == snapshot.snapshot_id();
+    };
+    if (std::ranges::none_of(stored.snapshots(), is_copy) ||
+        !ListAvailableCopies(volume, snapshot, topology).empty())
+      continue;
+    snapshot.add_holder_ids(static_cast<uint32_t>(stored.replica_id()));
+    has_last_copy = true;
+  }
+  return has_last_copy;
 }
 
 // A clone has data from its creation on, and a restore of etcd may have lost its commit. A server
@@ -117,6 +137,33 @@ absl::StatusOr<bool> DiscardUnusedOrphan(const ControllerContext& context, const
   };
   SW_RETURN_IF_ERROR(context.store.UpdateVolume(cached->layout(), discard).status());
   return true;
+}
+
+absl::StatusOr<bool> KeepOrphanWithLastCopy(const ControllerContext& context, const std::string& server,
+                                            const pb::OrphanedReplica& orphan,
+                                            const pb::StoredReplica& stored) {
+  const SharedVolume cached = context.cache.FindVolumeById(orphan.volume_id());
+  if (!cached || stored.snapshots().empty() || stored.rolled_back()) return false;
+  pb::ReplicaLocation replica = MakeOrphanTombstone(server, orphan).replica();
+  const auto keep = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    if (IsReplicaStored(volume, replica.replica_id()) ||
+        ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()) || !UsesSnapshots(volume))
+      return absl::OkStatus();
+    const bool is_needed = context.cache.ReadIndex([&](const FleetIndex& index) {
+      const pb::ServerRecord* record = index.topology().FindServer(server);
+      if (record == nullptr) return false;
+      replica.set_data_address(record->registration().data_address());
+      replica.set_disk_index(index.topology().GetDiskReport(replica).index());
+      return AddHolderOfLastCopies(volume, stored, index.topology());
+    });
+    if (!is_needed) return absl::OkStatus();
+    *volume.add_removed_stale_replicas() = replica;
+    transaction.events.push_back(
+        MakeEvent({.kind = "replica_kept", .volume = volume.layout().name(), .server = server}));
+    return absl::OkStatus();
+  };
+  SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume, context.store.UpdateVolume(cached->layout(), keep));
+  return IsReplicaStored(volume, replica.replica_id());
 }
 
 absl::Status StoreOrphanedReplicas(const ControllerContext& context, const std::string& server,

@@ -18,6 +18,12 @@ absl::Status StoreOrphanedReplicas(const ControllerContext& context, const std::
 absl::StatusOr<pb::admin::DeleteOrphansReply> DeleteOrphanedReplicas(
     const ControllerContext& context, const pb::admin::DeleteOrphansRequest& request);
 
+// Returns `orphan` to its volume as a kept replica if it has a snapshot of which no other copy is available.
+// Returns false if it remains an orphan.
+absl::StatusOr<bool> KeepOrphanWithLastCopy(const ControllerContext& context, const std::string& server,
+                                            const pb::OrphanedReplica& orphan,
+                                            const pb::StoredReplica& stored);
+
 // Deletes `orphan` if it is the empty replica of an interrupted creation or move, which then cannot commit.
 // Returns false if it remains an orphan. No restore of etcd may be in progress.
 absl::StatusOr<bool> DiscardUnusedOrphan(const ControllerContext& context, const std::string& server,

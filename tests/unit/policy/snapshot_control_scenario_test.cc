@@ -218,6 +218,26 @@ TEST_F(SnapshotControlScenario, OnlyCopyThatARestoreDoesNotListIsFoundWhenItsSer
   ExpectSnapshots();
 }
 
+// Release 3.0.0 forgot such a replica if its server started once without the disk.
+TEST_F(SnapshotControlScenario, OrphanWithTheOnlyCopyReturnsToItsVolume) {
+  EjectServer1();
+  ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
+  server1_.ClearFaults();
+  ASSERT_TRUE(world_.scheduler().RunUntil(
+      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
+  server0_.Crash();
+  Write();
+  world_.RunFor(world_.config().control.rebuild_delay + 60s);
+  world_.controller().UpdateVolume(kVolumeId, [](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+    RemoveStaleReplica(volume, volume.layout().replicas(0).replica_id(), unix_milliseconds);
+    volume.clear_removed_stale_replicas();
+    volume.mutable_catalog()->mutable_snapshots(0)->clear_holder_ids();
+  });
+  world_.RunFor(10s);
+  server0_.Start();
+  ExpectSnapshots();
+}
+
 TEST_F(SnapshotControlScenario, FailedCreationLeavesNothing) {
   for (SimulatedServer* server : {&server0_, &server1_}) server->SetFault(FreezeFault{});
   EXPECT_TRUE(absl::IsFailedPrecondition(TakeSnapshot("failed")));
