@@ -8,6 +8,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
+#include "absl/strings/strip.h"
 #include "base/status_macros.h"
 #include "dashboard/page_files.h"
 #include "dashboard/response_cache.h"
@@ -214,7 +215,8 @@ DashboardConfig ReadDashboardConfig(ConfigReader& reader) {
   }
   const absl::StatusOr<std::string> content = ReadFile(reader.GetPath(credentials_key));
   if (!content.ok()) reader.RejectValue(credentials_key, std::string(content.status().message()));
-  config.credentials = content.value_or("");
+  const std::string text = content.value_or("");
+  config.credentials = std::string(absl::StripPrefix(text, "\xef\xbb\xbf"));  // The byte order mark of UTF-8.
   absl::StripAsciiWhitespace(&config.credentials);
   const size_t separator = config.credentials.find(':');
   if (separator == std::string::npos || separator + 1 == config.credentials.size() ||

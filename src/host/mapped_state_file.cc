@@ -23,8 +23,9 @@ namespace sidewinder {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-// The same layout. An earlier release must refuse it, since it would eject a replica without etcd.
-constexpr uint32_t kQuorumFormatVersion = 2;
+// The same layout. Release 2.0.1 must refuse it, since it would eject a replica of a quorum volume without
+// etcd, and serve an export as a writable volume.
+constexpr uint32_t kGuardedFormatVersion = 2;
 
 struct FileHeader {
   std::array<char, 8> magic = {'S', 'W', 'S', 'T', 'A', 'T', 'E', '\0'};
@@ -59,11 +60,11 @@ absl::Status CheckHeader(const std::filesystem::path& path, int descriptor, std:
   if (read_size != sizeof(header) || header.magic != expected_header.magic) {
     return MakeInvalidFileError(path, "has no valid header");
   }
-  if (header.format_version != kFormatVersion && header.format_version != kQuorumFormatVersion) {
+  if (header.format_version != kFormatVersion && header.format_version != kGuardedFormatVersion) {
     return absl::UnimplementedError(fmt::format(
         "state file {} has format_version={}, and this release reads only {} and {}; start the release "
         "that wrote it",
-        path.string(), header.format_version, kFormatVersion, kQuorumFormatVersion));
+        path.string(), header.format_version, kFormatVersion, kGuardedFormatVersion));
   }
   return header.boot_id == expected_header.boot_id ? absl::OkStatus()
                                                    : MakeInvalidFileError(path, "is from another boot");
@@ -241,12 +242,13 @@ bool MappedStateFile::LoadContent() {
 
 void MappedStateFile::StoreContent() {
   const std::string bytes = content_.SerializeAsString();
-  const bool is_quorum_mode = content_.mirror_state().record().quorum_generation() != 0;
-  if (is_quorum_mode) layout_.header.format_version = kQuorumFormatVersion;
+  const bool is_guarded = content_.mirror_state().record().quorum_generation() != 0 ||
+                          content_.assignment().layout().has_export_source();
+  if (is_guarded) layout_.header.format_version = kGuardedFormatVersion;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   layout_.content.StoreBytes(bytes.data(), bytes.size());
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  if (!is_quorum_mode) layout_.header.format_version = kFormatVersion;
+  if (!is_guarded) layout_.header.format_version = kFormatVersion;
 }
 
 // The counter follows the content, so a kill or a failed store at any point leaves a valid file.

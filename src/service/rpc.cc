@@ -24,6 +24,7 @@
 // that, so 400 daemons on one large machine would use most of its process ids.
 unsigned gpr_cpu_num_cores() { return 4; }
 unsigned gpr_cpu_current_cpu() { return static_cast<unsigned>(sched_getcpu()) % gpr_cpu_num_cores(); }
+#include "service/valid_text.h"
 
 namespace sidewinder {
 namespace {
@@ -85,7 +86,7 @@ grpc::Status ToGrpcStatus(const absl::Status& status) {
 }
 
 absl::Status FromGrpcStatus(const grpc::Status& status) {
-  return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+  return {static_cast<absl::StatusCode>(status.error_code()), ReplaceInvalidUtf8(status.error_message())};
 }
 
 RpcServer::RpcServer(std::unique_ptr<grpc::Server> server, std::unique_ptr<TcpListener> listener,

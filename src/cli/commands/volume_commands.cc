@@ -38,8 +38,8 @@ absl::StatusOr<Volume> FetchVolume(const Arguments& arguments, AdminClient& clie
   return client.Call(&AdminStub::GetVolume, MakeRequest<admin::VolumeRequest>(arguments));
 }
 
-// A controller of an earlier release would ignore the field, and create a volume in the default mode.
-absl::Status CheckQuorumSupport(AdminClient& client) {
+// A controller of an earlier release would ignore the fields `fencing` and `disk_serial`.
+absl::Status CheckControllerRelease(AdminClient& client) {
   const absl::Status status =
       client.Call(&AdminStub::SetVolumeFencing, admin::SetVolumeFencingRequest()).status();
   return absl::IsInvalidArgument(status) ? absl::OkStatus() : status;
@@ -57,12 +57,19 @@ absl::Status CreateVolume(const Arguments& arguments, AdminClient& client) {
   }
   if (arguments.IsGiven("--replicas")) request.set_replica_count(arguments.GetInteger("--replicas"));
   request.set_fencing(arguments.GetText("--fencing"));
-  if (request.fencing() == "quorum") SW_RETURN_IF_ERROR(CheckQuorumSupport(client));
+  if (request.fencing() == "quorum" || !request.disk_serial().empty())
+    SW_RETURN_IF_ERROR(CheckControllerRelease(client));
   SW_ASSIGN_OR_RETURN(const Volume volume, client.Call(&AdminStub::CreateVolume, request));
   if (std::cmp_less(volume.replicas_size(), request.replica_count())) {
     return absl::FailedPreconditionError(
         fmt::format("volume {0} was created with two replicas, because the controller runs a release before "
                     "3.0.0; upgrade the controllers, then run `sidewinder volume replicas {0} 3`",
+                    volume.name()));
+  }
+  if (!request.disk_serial().empty() && volume.disk_serial() != request.disk_serial()) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} was created without its serial by a controller of a release before 3.0.0; "
+                    "delete it, and upgrade the controllers",
                     volume.name()));
   }
   return PrintVolume(arguments, volume,

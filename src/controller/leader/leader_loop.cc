@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/leader/format_key.h"
 #include "controller/leader/restore_recovery.h"
 #include "controller/leader/server_audit.h"
 #include "controller/leader/snapshot_maintenance.h"
@@ -92,6 +93,8 @@ Duration LeaderLoop::RunOnce() {
   if (auto servers = FindUnlistedSkippedServers(fleet, GetUnixMilliseconds()); !servers.empty())
     SubmitJob(jobs_, "list skipped servers",
               std::bind_front(RecordSkippedServers, context_, std::move(servers)));
+  if (context_.cache.ReadIndex([&](const FleetIndex& index) { return IsFormatKeyDue(index, fleet); }))
+    SubmitJob(jobs_, "store the format key", std::bind_front(StoreFormatKey, context_));
   if (IsRestoreInProgress(fleet))
     SubmitJob(jobs_, "recover from the restore", std::bind_front(RecoverFromRestore, context_));
   for (const RepairStep& step : term_->planner.PlanRepairs(fleet, start_time, GetUnixMilliseconds())) {

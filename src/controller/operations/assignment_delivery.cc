@@ -50,6 +50,15 @@ absl::Status CommitTransition(const ControllerContext& context, pb::VolumeRecord
 absl::StatusOr<pb::AttachmentStatus> SendAssignment(const ControllerContext& context,
                                                     const pb::VolumeRecord& volume, const std::string& host,
                                                     const pb::Assignment& assignment, Duration wait_time) {
+  const auto supports_exports = [&](const FleetIndex& index) {
+    const pb::HostRegistration* registration = index.topology().FindHost(host);
+    return registration == nullptr || registration->supports_snapshots();
+  };
+  // Such a host would serve the export's hidden volume as a writable one.
+  if (volume.layout().has_export_source() && !context.cache.ReadIndex(supports_exports)) {
+    return absl::FailedPreconditionError(
+        fmt::format("host {} runs a release without snapshots; upgrade it", host));
+  }
   if (const absl::Status size_status = CheckSizeCurrent(context, volume); !size_status.ok()) {
     const VolumeId volume_id = volume.layout().volume_id();
     SW_ASSIGN_OR_RETURN(const pb::HostStatus host_status, context.nodes.GetHostStatus(host, {volume_id}));

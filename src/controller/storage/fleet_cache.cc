@@ -153,7 +153,7 @@ bool FleetCache::IsLoaded() const {
   return revision_ != 0 && !has_diverged_ && loaded_regression_count_ == client_.GetRegressionCount();
 }
 
-absl::Status FleetCache::CheckReady() const {
+absl::Status FleetCache::CheckReady(bool needs_fleet) const {
   if (std::unique_lock lock(progress_mutex_);
       !progress_changed_.WaitFor(lock, kWaitTimeout, [&] { return IsLoaded(); })) {
     if (const std::vector<std::string> members = ListRefusedEtcdMembers(); !members.empty()) {
@@ -168,7 +168,7 @@ absl::Status FleetCache::CheckReady() const {
               "defragment etcd, then run `etcdctl alarm disarm`"
             : "the controller has not loaded the cluster's state; check that etcd is running");
   }
-  return ReadIndex(std::mem_fn(&FleetIndex::CheckFormat));
+  return ReadIndex([=](const FleetIndex& index) { return index.CheckFormat(needs_fleet); });
 }
 
 int64_t FleetCache::GetRevision() const {

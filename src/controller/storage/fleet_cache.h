@@ -16,8 +16,8 @@ class FleetCache {
   // has.
   FleetCache(std::string controller_name, EtcdClient& client, std::function<absl::Status(bool)> prepare_load);
 
-  // Fails until the first load, from a restore until the reload, and while a value has an unknown format.
-  absl::Status CheckReady() const;
+  // Fails until the first load, from a restore until the reload, and while FleetIndex::CheckFormat does.
+  absl::Status CheckReady(bool needs_fleet = true) const;
 
   // Calls `read(const FleetIndex&)` under the lock, so it must be brief.
   template <typename Function>

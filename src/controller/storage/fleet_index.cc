@@ -21,7 +21,7 @@ void FleetIndex::PutEntry(const etcdserverpb::KeyValue& entry) {
   DeleteEntry(entry.key());
   absl::StatusOr<pb::StoredValue> value = DecodeValue(entry.key(), entry.value());
   if (!value.ok()) {
-    decode_errors_[entry.key()] = value.status();
+    if (!IsEventKey(entry.key())) decode_errors_[entry.key()] = value.status();
     return;
   }
 
@@ -92,8 +92,11 @@ const FleetIndex::RevisionsByKey& FleetIndex::GetPresenceKeys(const std::string&
   return entry == presence_keys_by_controller_.end() ? kNoKeys : entry->second;
 }
 
-absl::Status FleetIndex::CheckFormat() const {
-  return decode_errors_.empty() ? absl::OkStatus() : decode_errors_.begin()->second;
+absl::Status FleetIndex::CheckFormat(bool needs_fleet) const {
+  for (const auto& [key, error] : decode_errors_) {
+    if (needs_fleet || key == MakeClusterKey() || key == MakeFormatKey()) return error;
+  }
+  return absl::OkStatus();
 }
 
 etcdserverpb::KeyValue FleetIndex::GetEntry(const std::string& key) const {
@@ -147,9 +150,14 @@ FleetSnapshot FleetIndex::TakeSnapshot() const {
   return snapshot;
 }
 
+bool FleetIndex::HasFormatKey() const { return entries_.contains(MakeFormatKey()); }
+
 std::string FleetIndex::GetLeader() const {
-  const auto leader = std::ranges::min_element(
-      controllers_, {}, [](const auto& entry) { return entry.second.create_revision; });
+  const auto leader = std::ranges::min_element(controllers_, {}, [this](const auto& entry) {
+    const auto& [create_revision, record] = entry.second;
+    const bool is_stopped = HasFormatKey() && (!record.supports_snapshots() || IsRelease30(record));
+    return std::pair(is_stopped, create_revision);
+  });
   return leader == controllers_.end() ? "" : leader->first;
 }
 

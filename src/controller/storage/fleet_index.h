@@ -7,6 +7,10 @@
 
 namespace sidewinder {
 
+inline bool IsRelease30(const pb::ControllerRecord& controller) {
+  return controller.version().starts_with("3.0.");
+}
+
 // A parsed and indexed copy of etcd's keys. Not thread-safe.
 class FleetIndex {
  public:
@@ -22,8 +26,10 @@ class FleetIndex {
   void PutEntry(const etcdserverpb::KeyValue& entry);
   void DeleteEntry(const std::string& key);
 
-  // Fails while any value cannot be decoded, since every view of the fleet is then incomplete.
-  absl::Status CheckFormat() const;
+  // Fails while any value cannot be decoded, since every view of the fleet is then incomplete. Without
+  // `needs_fleet`, only the values that the cluster's record depends on count.
+  absl::Status CheckFormat(bool needs_fleet = true) const;
+  bool HasFormatKey() const;
 
   // Returns an empty entry for an absent key.
   etcdserverpb::KeyValue GetEntry(const std::string& key) const;
@@ -38,7 +44,7 @@ class FleetIndex {
   // Returns the `mod_revision` of each presence key of `controller`.
   const RevisionsByKey& GetPresenceKeys(const std::string& controller) const;
   FleetSnapshot TakeSnapshot() const;
-  // The controller that has been registered for longest, or "".
+  // The controller that has been registered for longest, or "". One that the format key stops comes last.
   std::string GetLeader() const;
 
   const Topology& topology() const { return topology_; }

@@ -9,11 +9,12 @@
 namespace sidewinder {
 
 absl::StatusOr<pb::StoredValue> RecordStore::UpdateValue(const std::string& key, const Mutation& mutate) {
-  SW_RETURN_IF_ERROR(cache_.CheckReady());
+  const bool needs_fleet = key != MakeClusterKey();  // No other record may block a revocation.
+  SW_RETURN_IF_ERROR(cache_.CheckReady(needs_fleet));
   etcd::KeyValue entry = cache_.ReadIndex([&](const FleetIndex& index) { return index.GetEntry(key); });
   SW_ASSIGN_OR_RETURN(
       Transaction result, CommitMutation(client_, key, std::move(entry), [&](Transaction& transaction) {
-        SW_RETURN_IF_ERROR(cache_.CheckReady());  // A conflict may be the first sign of a restore.
+        SW_RETURN_IF_ERROR(cache_.CheckReady(needs_fleet));  // A conflict may be the first sign of a restore.
         return mutate(transaction);
       }));
   cache_.WaitForRevision(result.revision);

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "absl/strings/str_split.h"
+#include "service/valid_text.h"
 
 namespace sidewinder {
 namespace {
@@ -15,6 +16,7 @@ std::string MakeKey(const char* directory, const std::string& name) {
 }  // namespace
 
 std::string MakeClusterKey() { return fmt::format("{}cluster", kKeyPrefix); }
+std::string MakeFormatKey() { return fmt::format("{}format", kKeyPrefix); }
 std::string MakeVolumeKey(const std::string& name) { return MakeKey("volumes", name); }
 std::string MakeServerKey(const std::string& name) { return MakeKey("servers", name); }
 std::string MakeHostKey(const std::string& name) { return MakeKey("hosts", name); }
@@ -46,20 +48,26 @@ std::optional<Identity> ParsePresenceKey(const std::string& key) {
   return Identity{fields[1], *role};
 }
 
+bool IsEventKey(const std::string& key) { return key.starts_with(MakeKey("events", "")); }
+
 std::string EncodeValue(pb::StoredValue value) {
-  value.set_format_version(kStoredFormatVersion);
-  return value.SerializeAsString();
+  if (value.format_version() != kFormatKeyVersion) value.set_format_version(kStoredFormatVersion);
+  std::string bytes = value.SerializeAsString();
+  return value.ParseFromString(bytes) ? bytes : RepairStringFields(bytes, *pb::StoredValue::descriptor());
 }
 
 absl::StatusOr<pb::StoredValue> DecodeValue(const std::string& key, const std::string& bytes) {
   pb::StoredValue value;
-  // Unavailable sends the caller to another controller, which may be of a newer release.
-  if (!value.ParseFromString(bytes))
+  // Release 3.0.0 has stored a host's error message without a check.
+  if (!value.ParseFromString(bytes) &&
+      !value.ParseFromString(RepairStringFields(bytes, *pb::StoredValue::descriptor())))
     return absl::UnavailableError(fmt::format("etcd key {} is corrupt", key));
-  if (value.format_version() != kStoredFormatVersion) {
+  const uint32_t version = key == MakeFormatKey() ? kFormatKeyVersion : kStoredFormatVersion;
+  if (value.format_version() != version) {
+    // Unavailable sends the caller to another controller, which may be of a newer release.
     return absl::UnavailableError(
         fmt::format("etcd key {} has format_version={}, and this controller supports only {}", key,
-                    value.format_version(), kStoredFormatVersion));
+                    value.format_version(), version));
   }
   return value;
 }

@@ -87,6 +87,7 @@ def test_unknown_format_version_is_refused_untouched(cluster):
         with pytest.raises(CommandError, match="format_version=2"):
             cluster.run("volume", *command)
     assert run_etcdctl(cluster, "get", key, "--print-value-only") == value + b"\n"
+    cluster.run("certificate", "revoke", cluster.directory / "host0/host.crt")
 
     run_etcdctl(cluster, "del", key)
     assert cluster.list_volumes() == {}

@@ -129,5 +129,33 @@ TEST_F(RecoveryFormatTest, HostsKeepTheirClients) {
   }
 }
 
+TEST_F(StoredFormatTest, InvalidTextIsNeitherStoredNorFatal) {
+  pb::StoredValue value;
+  value.mutable_volume()->mutable_layout()->set_name("vol0");
+  value.mutable_volume()->mutable_catalog()->set_revert_error("größe\xff");
+  ASSERT_TRUE(pb::StoredValue().ParseFromString(EncodeValue(value)));
+  value.set_format_version(kStoredFormatVersion);
+  const absl::StatusOr<pb::StoredValue> decoded =
+      DecodeValue(MakeVolumeKey("vol0"), value.SerializeAsString());
+  ASSERT_EQ(decoded.status(), absl::OkStatus());
+  EXPECT_EQ(decoded->volume().catalog().revert_error(), "größe?");
+  EXPECT_EQ(decoded->volume().layout().name(), "vol0");
+}
+
+TEST_F(StoredFormatTest, CorruptValueBlocksOnlyWhatDependsOnIt) {
+  etcdserverpb::KeyValue entry;
+  entry.set_value("\xff");
+  entry.set_key(MakeEventKey(pb::Event()));
+  index_.PutEntry(entry);
+  EXPECT_TRUE(index_.CheckFormat().ok());
+  entry.set_key(MakeVolumeKey("corrupt"));
+  index_.PutEntry(entry);
+  EXPECT_FALSE(index_.CheckFormat().ok());
+  EXPECT_TRUE(index_.CheckFormat(/*needs_fleet=*/false).ok());
+  entry.set_key(MakeFormatKey());
+  index_.PutEntry(entry);
+  EXPECT_FALSE(index_.CheckFormat(/*needs_fleet=*/false).ok());
+}
+
 }  // namespace
 }  // namespace sidewinder

@@ -43,6 +43,13 @@ TEST(DashboardTest, RequiresCredentialsOffLoopback) {
   EXPECT_EQ(get_error(with_file), "");
 }
 
+TEST(DashboardTest, CredentialsFileMayHaveAByteOrderMark) {
+  const TemporaryDirectory directory;
+  directory.WriteFile("secret", "\xef\xbb\xbfuser:password\r\n");
+  ConfigReader reader(directory.WriteFile("a.toml", "dashboard_credentials_file = 'secret'"));
+  EXPECT_EQ(ReadDashboardConfig(reader).credentials, "user:password");
+}
+
 TEST(DashboardTest, ChecksCredentials) {
   const DashboardConfig config{AllocateLoopbackAddress(), "user:password"};
   const auto dashboard = StartDashboard(config, MakeSource()).value();
