@@ -16,6 +16,8 @@ MirrorContext::MirrorContext(const MirrorConfig& mirror_config, pb::VolumeLayout
 bool MirrorContext::AdoptLayout(const pb::VolumeLayout& new_layout) {
   const bool is_later = new_layout.revision() > layout_.revision() || layout_.replicas().empty();
   if (is_later) {
+    if (new_layout.mismatched().SerializeAsString() != layout_.mismatched().SerializeAsString())
+      divergence.ForgetOverwrites();
     layout_ = MergeLayouts(layout_, new_layout);
     clock.WakeNow();
   }

@@ -28,10 +28,14 @@ void StoreScrubResult(pb::VolumeRecord& volume, const pb::ScrubAttachmentReply& 
            !ContainsId(volume.incomplete_replica_ids(), replica_id) &&
            !ContainsId(volume.layout().lost_replica_ids(), replica_id);
   };
+  // `--keep` gives up the versions of the replicas that are being replaced.
+  const auto may_differ = [&](const pb::ReplicaLocation* replica) {
+    return was_skipped(replica) &&
+           (result.request().kept_replica_id() == 0 ||
+            (!replica->retiring() && FindReplica(volume, replica->replica_id()) != nullptr));
+  };
   pb::VolumeRecord::Scrub& scrub = *volume.mutable_last_scrub();
-  if (result.request().kept_replica_id() != 0 ||
-      std::ranges::none_of(ListStoredReplicas(volume), was_skipped))
-    scrub.Clear();
+  if (std::ranges::none_of(ListStoredReplicas(volume), may_differ)) scrub.Clear();
   scrub.set_sequence(result.request().sequence());
   scrub.set_unix_milliseconds(unix_milliseconds);
   scrub.set_compared_bytes(result.compared_bytes());

@@ -68,19 +68,4 @@ bool AcceptReplicaLoss(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t 
   return true;
 }
 
-const pb::ReplicaLocation* FindReturnedReplica(const pb::VolumeRecord& volume, const Topology& topology) {
-  const pb::ReplicaLocation* returned_replica = nullptr;
-  for (const auto* replicas : {&volume.removed_lost_replicas(), &volume.layout().replicas()}) {
-    for (const pb::ReplicaLocation& replica : *replicas) {
-      const pb::ServerRecord* server = topology.FindServer(replica.server());
-      if (!ContainsId(volume.layout().lost_replica_ids(), replica.replica_id()) || server == nullptr ||
-          !topology.IsServerUp(replica.server()))
-        continue;
-      const pb::DiskReport* disk = FindDiskById(server->report(), replica.disk_id());
-      if (disk != nullptr && disk->state() == pb::DiskReport::UP) returned_replica = &replica;
-    }
-  }
-  return returned_replica;
-}
-
 }  // namespace sidewinder

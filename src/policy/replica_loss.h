@@ -25,7 +25,4 @@ LossRisk AssessReplicaLoss(const pb::VolumeRecord& volume, const VolumeHealth& h
 // replica ever returns.
 bool AcceptReplicaLoss(pb::VolumeRecord& volume, ReplicaId replica_id, uint64_t unix_milliseconds);
 
-// Returns the last replica that AcceptReplicaLoss gave up and whose disk is up again, or null.
-const pb::ReplicaLocation* FindReturnedReplica(const pb::VolumeRecord& volume, const Topology& topology);
-
 }  // namespace sidewinder

@@ -382,7 +382,11 @@ void FleetInventory::CheckReplicasListed(const pb::VolumeRecord& volume, const F
   for (auto [replica_id, replica] : ListRequiredReplicas(volume, found)) {
     if (const auto entry = found.replicas.find(replica_id); entry != found.replicas.end()) {
       needs_server_list |= entry->second.may_lack_label_update || entry->second.label.replica_ids().empty();
-      needs_every_server |= needs_server_list || entry->second.is_rolled_back;
+      // Its peers may have been read-only since the declaration of its loss, so that no label names their
+      // successor.
+      const bool was_declared_lost = IsServerListedAsSkipped(
+          topology.cluster, MakeSkippedServer(entry->second.location.server(), found.highest_generation));
+      needs_every_server |= needs_server_list || entry->second.is_rolled_back || was_declared_lost;
       continue;
     }
     needs_every_server = true;

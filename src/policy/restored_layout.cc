@@ -249,19 +249,7 @@ void AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found, bool is_lis
   }
   RetireSurplusReplicas(volume, found, current_ids);
   AdoptKeptReplicas(volume, found);
-  SortLostReplicas(volume, found);
   AdoptIncompleteReplicas(volume, found);
-}
-
-void SortLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found) {
-  std::vector replicas(volume.removed_lost_replicas().begin(), volume.removed_lost_replicas().end());
-  std::ranges::stable_sort(replicas, {}, [&](const pb::ReplicaLocation& replica) {
-    const auto entry = found.replicas.find(replica.replica_id());
-    const bool is_found = entry != found.replicas.end();
-    return std::pair(!is_found,
-                     GetVersion(is_found ? entry->second.record : pb::MembershipRecord::default_instance()));
-  });
-  volume.mutable_removed_lost_replicas()->Assign(replicas.begin(), replicas.end());
 }
 
 bool MayBeLostReplica(const pb::VolumeRecord& volume, const FoundReplica& replica) {

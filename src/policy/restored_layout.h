@@ -12,9 +12,6 @@ void AdoptLayout(pb::VolumeRecord& volume, const FoundVolume& found, bool is_lis
 // Keeps a replica outside the layout for a salvage, until the volume is deleted.
 void KeepLostReplica(pb::VolumeRecord& volume, const pb::ReplicaLocation& replica);
 
-// Orders the kept lost replicas by their records, since a salvage takes the last. Those not found go last.
-void SortLostReplicas(pb::VolumeRecord& volume, const FoundVolume& found);
-
 // True if the layout names the replica, or if it is kept outside the layout.
 bool IsReplicaStored(const pb::VolumeRecord& volume, ReplicaId replica_id);
 

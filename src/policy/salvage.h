@@ -10,6 +10,8 @@ struct SalvageSource {
   pb::ReplicaLocation location;
   pb::MembershipRecord record;                // A resync replaces it before it changes the replica's data.
   std::vector<std::string> unlisted_servers;  // They may hold a later copy.
+  std::vector<std::string>
+      consistent_servers;  // They hold an earlier copy, and the source may be half resynced.
 };
 
 // Chooses the replica that was last in sync, by the records that the servers hold in `listing`: etcd can lack
@@ -18,5 +20,8 @@ struct SalvageSource {
 // replica that has left its layout.
 absl::StatusOr<SalvageSource> ChooseSalvageSource(const pb::VolumeRecord& volume, const VolumeHealth& health,
                                                   const std::map<ReplicaId, pb::StoredReplica>& listing);
+// The same among the replicas that were declared lost.
+absl::StatusOr<SalvageSource> ChooseLostSalvageSource(const pb::VolumeRecord& volume,
+                                                      const std::map<ReplicaId, pb::StoredReplica>& listing);
 
 }  // namespace sidewinder

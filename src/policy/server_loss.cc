@@ -9,9 +9,16 @@
 namespace sidewinder {
 
 void UncertainReplica::AcceptLoss(pb::VolumeRecord& current, uint64_t unix_milliseconds) const {
-  if (FindReplica(current, replica_id) != nullptr && !current.clean() &&
+  if (FindReplica(current, replica_id) != nullptr && (!current.clean() || has_read_only_peers) &&
       GetVersion(current.membership()) == GetVersion(volume->membership()))
     AcceptReplicaLoss(current, replica_id, unix_milliseconds);
+}
+
+ServerLoss::ServerLoss(const Topology& topology, std::string server)
+    : topology_(topology), server_(std::move(server)), is_up_(topology.IsServerUp(server_)) {
+  const bool is_unknown = topology.FindServer(server_) == nullptr && topology.cluster.restore_id() != 0;
+  report_.set_may_hold_unknown_volumes(
+      !is_up_ && (is_unknown || std::ranges::count(ListUnsearchedServers(topology), server_) > 0));
 }
 
 void ServerLoss::AddVolume(const SharedVolume& volume, const pb::AttachmentStatus* owner_status) {
@@ -42,13 +49,18 @@ void ServerLoss::AddVolume(const SharedVolume& volume, const pb::AttachmentStatu
   report_.set_volume_count(report_.volume_count() + 1);
   const LossRisk risk = AssessReplicaLoss(*volume, health, topology_, replica_ids);
   if (risk == LossRisk::kLost) return report_.add_lost_volumes(name);
-  if (risk == LossRisk::kUncertain) {
-    report_.add_uncertain_volumes(name);
+  if (risk == LossRisk::kUncertain) report_.add_uncertain_volumes(name);
+  if (risk == LossRisk::kUnreliable) report_.add_lost_volumes(name);
+  const bool has_read_only_peers =
+      std::ranges::all_of(health.replicas, [&](const ReplicaAssessment& replica) {
+        return !replica.IsInSync() || replica.is_read_only ||
+               ContainsId(replica_ids, replica.location->replica_id());
+      });
+  if (risk == LossRisk::kUncertain || (risk == LossRisk::kUnreliable && has_read_only_peers)) {
     for (const ReplicaId replica_id : replica_ids) {
-      if (IsInSync(volume->membership(), replica_id)) uncertain_replicas_.push_back({volume, replica_id});
+      if (IsInSync(volume->membership(), replica_id))
+        uncertain_replicas_.push_back({volume, replica_id, has_read_only_peers});
     }
-  } else if (risk == LossRisk::kUnreliable) {
-    report_.add_lost_volumes(name);
   }
   std::ranges::copy(failed_disk_ids, std::back_inserter(failed_disk_ids_));
 }

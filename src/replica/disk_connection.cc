@@ -224,6 +224,13 @@ void DiskConnection::HandleStoreRecord(const Frame& request) {
     return SendReply(request.header, FrameStatus::kOk);
   }
   if (!AdmitMetadataUpdate(request.header, *replica)) return;
+  // A frozen peer may return, and its resync would need reads from this disk.
+  if (const absl::Status error = disk_.prober.GetPersistentError(ProbeKind::kRead);
+      !error.ok() && message.record().in_sync_replica_ids_size() == 1 &&
+      IsInSync(message.record(), replica->id()) && !replica->IsSoleMember()) {
+    CountRareBranch("replica.unreadable_survivor_refused");
+    return MakeReplyCallback(request.header)(error);
+  }
   // Guests wait for a final record.
   const bool is_final = message.has_record() && message.record().suspect_replica_ids().empty();
   replica->StoreRecord(message, [reply = MakeReplyCallback(request.header),

@@ -70,15 +70,17 @@ bool DiskProber::IsStalled() const {
   });
 }
 
+absl::Status DiskProber::GetPersistentError(ProbeKind kind) const {
+  const DeviceActivity& activity = disk_.GetActivity(kind);
+  const bool is_persistent = activity.consecutive_error_count >= kPersistentErrorCount &&
+                             loop_.GetTime() - activity.first_error_time >= kPersistentErrorDuration;
+  return is_persistent ? activity.last_error : absl::OkStatus();
+}
+
 absl::Status DiskProber::GetPersistentError() const {
-  for (const ProbeState& state : states_) {
-    const DeviceActivity& activity = disk_.GetActivity(state.kind);
-    if (activity.consecutive_error_count >= kPersistentErrorCount &&
-        loop_.GetTime() - activity.first_error_time >= kPersistentErrorDuration) {
-      return activity.last_error;
-    }
-  }
-  return disk_.GetSpaceError();
+  absl::Status error;
+  for (const ProbeState& state : states_) error.Update(GetPersistentError(state.kind));
+  return error.ok() ? disk_.GetSpaceError() : error;
 }
 
 std::optional<MonotonicTime> DiskProber::GetNextProbeTime(const ProbeState& state) const {

@@ -34,6 +34,7 @@ class DiskProber {
   bool IsStalled() const;
   // Returns the last error if reads or writes fail persistently.
   absl::Status GetPersistentError() const;
+  absl::Status GetPersistentError(ProbeKind kind) const;
   // `handler` may be empty. It runs within one probe interval after either of the two changes.
   void SetStateChangeHandler(std::function<void()> handler) { state_change_handler_ = std::move(handler); }
 

@@ -310,8 +310,19 @@ bool LocalReplica::MayLackLabelUpdate() const {
 bool LocalReplica::CanAcceptUnstoredLabel(const std::string& update) const {
   pb::ReplicaLabel label;
   pb::ReplicaLabel durable_label;
-  return is_durable_sole_member_ && label.ParseFromString(update) &&
-         durable_label.ParseFromString(GetDurableLabel()) && label.size_bytes() == durable_label.size_bytes();
+  if (!label.ParseFromString(update) || !durable_label.ParseFromString(GetDurableLabel()) ||
+      label.size_bytes() != durable_label.size_bytes())
+    return false;
+  // A restore of etcd then learns from the list of skipped servers that labels may be missing.
+  const auto is_self_or_lost = [&](ReplicaId member_id) {
+    const auto index = std::ranges::find(label.replica_ids(), member_id) - label.replica_ids().begin();
+    const auto bit_index =
+        index < label.replica_ids_size() ? std::min<int>(index, kMaxReplicaCount) : kMaxReplicaCount;
+    return member_id == id_ || ((label.lost_mask() >> bit_index) & 1) != 0;
+  };
+  return is_durable_sole_member_ ||
+         (std::ranges::count(durable_member_ids_, id_) > 0 && label.lost_mask() != 0 &&
+          std::ranges::all_of(durable_member_ids_, is_self_or_lost));
 }
 
 void LocalReplica::SetCopySource(ReplicaId source_id, StatusCallback callback) {
@@ -450,8 +461,10 @@ void LocalReplica::StoreMetadata(StatusCallback callback) {
                      [this, update_number = ++last_update_number_,
                       callback = std::move(callback)](absl::Status status) mutable {
                        --metadata_update_count_;
-                       if (status.ok() && update_number == last_update_number_)
+                       if (status.ok() && update_number == last_update_number_) {
                          is_durable_sole_member_ = IsSoleMember();
+                         durable_member_ids_ = metadata_.record().in_sync_replica_ids();
+                       }
                        callback(std::move(status));
                        EndOperation();
                      });

@@ -31,6 +31,7 @@ class LocalReplica {
                pb::ReplicaMetadata metadata, bool is_new);
 
   ReplicaId id() const { return id_; }
+  bool IsSoleMember() const;
   const pb::ReplicaMetadata& metadata() const { return metadata_; }
   // A restore of etcd must not adopt a size that a restart would lose.
   const std::string& GetDurableLabel() const { return durable_label_ ? *durable_label_ : metadata_.label(); }
@@ -117,7 +118,6 @@ class LocalReplica {
   void ReportIntent(pb::OpenReply& reply);
   void OpenIfReadable(const absl::Status& write_error);
   void FinishOpen(const absl::Status& status, bool is_read_only = false);
-  bool IsSoleMember() const;
   // A read-only last copy needs a replacement. True if its size is stored, and MayLackLabelUpdate() holds
   // after any crash.
   bool CanAcceptUnstoredLabel(const std::string& update) const;
@@ -138,6 +138,7 @@ class LocalReplica {
   bool is_storing_early_fence_ = false;
   // True if the record on the disk, and each that may still reach it, names only this replica.
   bool is_durable_sole_member_ = IsSoleMember();
+  google::protobuf::RepeatedField<ReplicaId> durable_member_ids_ = metadata_.record().in_sync_replica_ids();
   uint64_t closed_stream_count_ = 0;  // Identifies the current stream in callbacks.
   Task end_handler_;
   ResultCallback<pb::OpenReply> open_callback_;

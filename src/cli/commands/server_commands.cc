@@ -229,12 +229,15 @@ absl::Status DeclareServerLost(const Arguments& arguments, AdminClient& client) 
         "their old hosts first:\n  {}",
         fmt::join(reply.uncertain_volumes(), "\n  "));
   }
-  if (reply.lost_volumes().empty() && reply.uncertain_volumes().empty()) text += " No data is at risk.";
+  if (reply.may_hold_unknown_volumes()) {
+    text += "\nIt has not answered since etcd was restored, so it may hold volumes that etcd lacks.";
+  } else if (reply.lost_volumes().empty() && reply.uncertain_volumes().empty()) {
+    text += " No data is at risk.";
+  }
   if (reply.applied()) text += fmt::format("\nDeclared {} lost.", request.server());
   SW_RETURN_IF_ERROR(PrintMessage(arguments, reply, text));
   if (reply.applied() || arguments.IsGiven("--dry-run")) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      "nothing was changed; pass --allow-data-loss to accept the risk to the listed volumes");
+  return absl::FailedPreconditionError("nothing was changed; pass --allow-data-loss to accept that risk");
 }
 
 absl::Status AllowServer(const Arguments& arguments, AdminClient& client) {

@@ -121,7 +121,6 @@ absl::Status KeepLateReplicas(const ControllerContext& context, const FleetInven
       *volume.add_removed_stale_replicas() = replica.location;
       SetIdPresent(*volume.mutable_unlisted_replica_ids(), replica.location.replica_id(), true);
     }
-    SortLostReplicas(volume, inventory.CollectEvidence(volume));
     RaiseLayoutRevision(volume, GetUnixMilliseconds());
     return absl::OkStatus();
   };

@@ -130,10 +130,8 @@ absl::StatusOr<SalvageSource> FindSalvageSource(const ControllerContext& context
   Topology topology = context.cache.CopyTopology();
   view.ProbeServers(topology);
   if (request.from_lost_replica()) {
-    if (const pb::ReplicaLocation* replica = FindReturnedReplica(volume, topology))
-      return SalvageSource{.location = *replica};
-    return absl::FailedPreconditionError(
-        fmt::format("volume {} has no replica that was declared lost and whose disk is up", request.name()));
+    SW_ASSIGN_OR_RETURN(const auto listing, ListVolumeReplicas(context, volume, topology));
+    return ChooseLostSalvageSource(volume, listing);
   }
   const auto live_volumes = view.QueryOwners({std::make_shared<pb::VolumeRecord>(volume)}, topology);
   SW_ASSIGN_OR_RETURN(const auto listing, ListVolumeReplicas(context, volume, topology));
@@ -164,6 +162,7 @@ absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& conte
   pb::ReplicaLocation& target = *layout.add_replicas() = source.location;
   target.set_replica_id(GenerateId(GetThreadRandom()));
   target.clear_retiring();
+  target.clear_is_replaced_for_outage();
   SW_ASSIGN_OR_RETURN(const Reservation reservation,
                       context.reserver.ReserveLocation(layout, target, source.location));
   absl::Status status = context.nodes.CreateReplica(layout, target);
@@ -282,6 +281,10 @@ absl::StatusOr<admin::SalvageVolumeReply> SalvageVolume(const ControllerContext&
     if (!source.unlisted_servers.empty()) {
       *reply.mutable_warning() += fmt::format("; a later copy may be on {}, so keep {} while that can return",
                                               fmt::join(source.unlisted_servers, " or "), request.name());
+    }
+    if (!source.consistent_servers.empty()) {
+      *reply.mutable_warning() += fmt::format("; an earlier copy that no resync has changed is on {}",
+                                              fmt::join(source.consistent_servers, " and "));
     }
     SW_ASSIGN_OR_RETURN(const pb::VolumeRecord original, context.store.ReadVolume(request.name()));
     if (UsesSnapshots(original))

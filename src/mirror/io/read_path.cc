@@ -226,7 +226,10 @@ void ReadPath::FinishComparison(uint64_t read_id) {
   RangeSet different_ranges = read.comparison->GetDifferentRanges();
   for (const ByteRange run : context_.divergence.GetUnreconciledRuns(range)) different_ranges.Remove(run);
   const bool lacks_reply = (context_.replicas.GetInSyncMask() & ~read.comparison->GetComparedMask()) != 0;
-  if (different_ranges.IsEmpty() && !(lacks_reply && context_.divergence.disputed_blocks().Overlaps(range))) {
+  const bool is_unverified = (lacks_reply && context_.divergence.disputed_blocks().Overlaps(range)) ||
+                             (std::popcount(read.comparison->GetComparedMask()) < 2 &&
+                              context_.divergence.HasUnresolvedMismatchIn(range));
+  if (different_ranges.IsEmpty() && !is_unverified) {
     // The silent replica may hold an unacknowledged write, so this data needs a write-back.
     const bool is_compared = (context_.replicas.GetRequiredMask() & ~read.comparison->GetComparedMask()) == 0;
     const bool has_deferred_write_back = context_.divergence.EndDeferral(range);

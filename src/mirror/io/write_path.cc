@@ -316,6 +316,8 @@ void WritePath::Complete(PendingWrite& write, const absl::Status& status) {
   if (write.sequence <= indexed_sequence_) pending_ranges_.RemoveRange(write.range, write.sequence);
   for (Replica* replica : context_.replicas.Select(write.unanswered_mask))
     replica->difference.AddTrailingWrite();
+  if (context_.layout().has_mismatched() && status.ok() && write.origin == WriteOrigin::kGuest)
+    context_.divergence.RecordOverwrite(write.range);
   write.callback(status);
   for (StatusCallback& waiter : write.waiters) waiter(status);
 }

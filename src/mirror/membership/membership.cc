@@ -400,7 +400,9 @@ void Membership::SendRecord(Replica& replica) {
 }
 
 bool Membership::HasUsableMember() const {
-  return (context_.replicas.GetInSyncMask() & context_.replicas.GetMask(&Replica::IsUsable)) != 0;
+  return context_.replicas.GetMask([](const Replica& replica) {
+    return replica.IsInSync() && replica.IsUsable() && !replica.link.IsStalled();
+  }) != 0;
 }
 
 // It shares `report_call_`, so no report is sent until it has succeeded.
@@ -414,7 +416,7 @@ void Membership::ProbeController() {
 void Membership::ReportToEtcd() {
   // Until etcd stores the record, the ejected replica has every acknowledged write. So the next attach can
   // still use it if the survivor never returns.
-  if (is_awaiting_etcd_ && !HasUsableMember()) return;
+  if (is_awaiting_etcd_ && !HasUsableMember()) return context_.clock.WakeAfter(ReplicaLink::kOverdueAge);
   if (!report_call_.IsDue()) return;
   unreported_record_->set_verification_id(context_.layout().verification_id());
   context_.environment.control_plane.ReportRecord(

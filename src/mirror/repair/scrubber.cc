@@ -30,6 +30,12 @@ void Scrubber::Start(ReplicaId kept_replica_id, ResultCallback<ScrubResult> call
   run_->replica_mask = context_.replicas.GetInSyncMask();
   if (kept_replica_id != 0) run_->kept_mask = context_.replicas.Find(kept_replica_id)->mask();
   run_->follows_in_sync_set = kept_replica_id != 0;
+  // The replica that differs may be stale, and then gets the kept version through its resync.
+  if (kept_replica_id != 0 &&
+      context_.replicas.GetInSyncMask() != context_.replicas.GetMask(&Replica::CanRejoin)) {
+    for (const auto& range : context_.layout().mismatched().ranges())
+      run_->rewritten_blocks.Add({range.offset(), range.length()});
+  }
   run_->initial_repaired_bytes = context_.counters.repaired_bytes;
   run_->remaining_blocks.Add(context_.GetVolumeRange());
   context_.clock.WakeNow();
@@ -45,8 +51,13 @@ void Scrubber::Advance() {
   if (!run_) return;
   if (const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
       in_sync_mask != run_->replica_mask) {
-    if (!run_->follows_in_sync_set || std::popcount(in_sync_mask) < 2)
+    const ReplicaMask ejected_mask = context_.replicas.GetMask(
+        [](const Replica& replica) { return !replica.IsInSync() && !replica.location().retiring(); });
+    if (!run_->follows_in_sync_set || (run_->replica_mask & ejected_mask) != 0 ||
+        std::popcount(in_sync_mask) < 2)
       return Finish(absl::AbortedError("the in-sync set changed during the scrub"));
+    // A replica that has joined was not compared in the earlier blocks.
+    if ((in_sync_mask & ~run_->replica_mask) != 0) run_->remaining_blocks.Add(context_.GetVolumeRange());
     run_->replica_mask = in_sync_mask;
     run_->kept_mask &= in_sync_mask;
     run_->comparison.reset();

@@ -22,6 +22,21 @@ bool VolumeDivergence::HasMismatchIn(ByteRange range) const {
          });
 }
 
+bool VolumeDivergence::HasUnresolvedMismatchIn(ByteRange range) const {
+  RangeSet ranges;
+  for (const auto& mismatch : context_.layout().mismatched().ranges())
+    ranges.Add({mismatch.offset(), mismatch.length()});
+  ranges.Remove(overwritten_mismatch_);
+  return ranges.Overlaps(range);
+}
+
+void VolumeDivergence::RecordOverwrite(ByteRange range) {
+  for (const auto& mismatch : context_.layout().mismatched().ranges()) {
+    const ByteRange mismatched_range{mismatch.offset(), mismatch.length()};
+    if (range.Overlaps(mismatched_range)) overwritten_mismatch_.Add(range.Intersect(mismatched_range));
+  }
+}
+
 std::vector<ByteRange> VolumeDivergence::GetUnreconciledRuns(ByteRange range) const {
   if (!unreconciled_blocks_.Overlaps(range)) return {};
   const ReplicaMask unprotected_mask = context_.replicas.GetMask([](const Replica& replica) {

@@ -33,6 +33,11 @@ class VolumeDivergence {
   }
   // True if the last scrub found acknowledged data in `range` to differ, or it has a disputed block.
   bool HasMismatchIn(ByteRange range) const;
+  // True if `range` has a part of the last scrub's mismatch that no guest of this mirror has overwritten.
+  bool HasUnresolvedMismatchIn(ByteRange range) const;
+  void RecordOverwrite(ByteRange range);
+  // Call it when a scrub has changed the layout's mismatched ranges.
+  void ForgetOverwrites() { overwritten_mismatch_ = {}; }
   bool HasUnsettledRanges() const { return !unsettled_ranges_.IsEmpty(); }
 
   // Returns the sectors of the last scrub's mismatch that only the coarse units of a replica's intent can
@@ -81,6 +86,7 @@ class VolumeDivergence {
   BlockSet disputed_blocks_;
   BlockSet unverifiable_blocks_;  // Meaningful only for unreconciled blocks.
   RangeSet unsettled_ranges_;
+  RangeSet overwritten_mismatch_;
   uint64_t change_count_ = 0;
   bool has_reported_write_back_ = false;
 };

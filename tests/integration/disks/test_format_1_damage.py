@@ -9,7 +9,7 @@ from contextlib import suppress
 import nbd
 import pytest
 
-from case_helpers import (KIB, MIB, add_run_directory, check_promise, get_released_executable,
+from case_helpers import (KIB, MIB, add_run_directory, check_promise, get_released_executable, known_bug,
                           upgrade_cluster, wait_for_promise, wait_for_request)
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd, wait_until
 from test_resync_damage import flip_sectors, start_written_volume
@@ -45,6 +45,33 @@ def check_intact_copy_remains(cluster, uri):
 
 def wait_for_copy_event(cluster):
     wait_for_promise(lambda: "unverified_data_copied" in cluster.run("events").stdout, "the event", 20)
+
+
+def test_reported_mismatch_fails_reads_of_one_replica_until_it_is_overwritten(volume):
+    cluster, uri = volume
+    assert "replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr
+    cluster.run("cluster", "stop", "server1")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA, MIB)
+        check_damage_is_not_returned(client, read_count=1)
+        client.pwrite(DATA[512:1024], 512)
+        assert client.pread(512, 512) == DATA[512:1024]
+
+
+@known_bug("a rebuild makes two equal copies of a reported mismatch", "a read returned corrupt data")
+def test_rebuild_does_not_resolve_a_reported_mismatch(start_cluster):
+    cluster, uri = start_written_volume(start_cluster, DATA, servers=3,
+                                        executable=get_released_executable("4ed11a3"))
+    flip_sectors(cluster, DATA, [1])
+    upgrade_cluster(cluster)
+    assert "replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr
+    cluster.run("cluster", "kill", "server1")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA, MIB)
+        wait_until(lambda: cluster.run("server", "declare-lost", "server1", "--allow-data-loss",
+                                       check=False).returncode == 0)
+        wait_until(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync")
+        check_damage_is_not_returned(client, read_count=1)
 
 
 def test_slow_peer_exposes_damage(volume):

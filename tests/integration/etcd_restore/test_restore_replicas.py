@@ -110,7 +110,7 @@ def test_declaration_of_loss_covers_only_the_volumes_that_it_listed(start_cluste
     cluster.run("volume", "detach", "vol0")
     cluster.run("cluster", "kill", "server0")
     restore_etcd(cluster)
-    retry_command(cluster, "server", "declare-lost", "server0")
+    retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
     cluster.run("cluster", "start", "server1")
     check_verification_waits(cluster, "declare-lost server0")
 
@@ -401,7 +401,7 @@ def test_server_that_returns_after_the_recovery_leaves_nothing_behind(start_clus
     wait_until_settled(cluster, lambda replica: replica["server"] != "server0")
     restore_etcd(cluster, uses_snapshot=False)
     wait_for_control_plane(lambda: len(cluster.list_servers()) == 3, "server0 is known")
-    retry_command(cluster, "server", "declare-lost", "server0")
+    retry_command(cluster, "server", "declare-lost", "server0", "--allow-data-loss")
     wait_for_recovery(cluster)
     if case == "deleted":
         cluster.run("volume", "detach", "vol0")

@@ -5,8 +5,6 @@ from restore_helpers import (OLD_DATA, create_written_volume, restore_etcd, save
                              wait_for_volume)
 
 
-@known_bug("declare-lost assesses only the volumes that etcd knows",
-           "both servers of vol1 were declared lost without --allow-data-loss")
 def test_declared_loss_of_unsearched_servers_needs_confirmation(start_cluster):
     cluster = start_cluster(servers=4, disks_per_server=1)
     cluster.create_volume("vol0", "64M", ("server0", "server1"))

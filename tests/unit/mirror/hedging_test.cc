@@ -158,6 +158,8 @@ TEST_F(ComparedReadTest, SlowReplicaGetsNoUnboundedBacklog) {
     volume.mutable_layout()->mutable_mismatched()->add_ranges()->set_length(kRange.length);
     RaiseLayoutRevision(volume, unix_milliseconds);
   });
+  world_.RunFor(1s);
+  Write(kRange);  // Its reads are still compared, but one reply is enough.
   world_.RunFor(15s);
   server0_.SetFault(LimitFault{.bytes_per_second = 40 * kMiB});
   server1_.SetFault(LimitFault{.bytes_per_second = 2 * kMiB});

@@ -275,6 +275,20 @@ TEST_P(QuorumTest, SupersededOwnerProvesNothingAfterRestoreOfEtcd) {
   EXPECT_TRUE(KeepsWaiting(guest_.SubmitRequest(old_owner, GuestRequest::Kind::kRead, kBlock)));
 }
 
+TEST_P(QuorumTest, ReturningOwnerDoesNotMakeAFrozenReplicaTheOnlyOne) {
+  Write();
+  SetOwnerIsolated(true);
+  EXPECT_TRUE(KeepsWaiting(StartWrite(), 3s));
+  server0_.SetFault(FreezeFault{});
+  EXPECT_TRUE(KeepsWaiting(StartWrite(), 2s));
+  SetOwnerIsolated(false);
+  world_.RunFor(8s);
+  server0_.Crash();
+  host0_.LosePower();
+  AttachToHost1(AttachKind::kTakeover);
+  Read();
+}
+
 INSTANTIATE_TEST_SUITE_P(ReplicaCounts, QuorumTest, testing::Values(2, 3));
 
 }  // namespace

@@ -115,7 +115,8 @@ TEST_F(RepairPlannerTest, LostReplicaIsNoSourceEvenIfTheOwnerStillServesIt) {
   StoreStatus(volume_, "host0", status);
   EditDisk(fleet_, 1).set_disk_id(77);
   EXPECT_EQ(RunStep(1s), std::nullopt);
-  EXPECT_EQ(FindReturnedReplica(volume_, fleet_.topology), FindReplica(volume_, 1));
+  EXPECT_NE(FindReplica(volume_, 1), nullptr);
+  EXPECT_THAT(volume_.layout().lost_replica_ids(), testing::ElementsAre(1));
 }
 
 TEST_F(RepairPlannerTest, MoveThatEndsBetweenTheRecordAndTheLiveStatusLeavesTheVolumeHealthy) {
