@@ -169,7 +169,7 @@ def test_host_cannot_call_about_foreign_volume(cluster):
     target = read_attachment(cluster, "host0")
     caller = {1: "host1", 2: "unknown", 3: target.volume_id}
     expected = (PERMISSION_DENIED, f"host host1 does not own volume_id={target.volume_id:016x}")
-    for method in ("FetchRecord", "ReportRecord", "ReportDetach"):
+    for method in ("FetchRecord", "ReportRecord", "ReportDetach", "FetchBackfillOrder"):
         assert call_method(cluster, "host1", "controller0", f"NodeService/{method}", {1: caller}) == expected
     assert len(wait_for_events(cluster, "access_refused", host="host1", actor="controller")) == 1
 

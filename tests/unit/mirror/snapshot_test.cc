@@ -301,6 +301,23 @@ TEST_F(SnapshotScenario, RevertSurvivesHostPowerLossAndKeepsLaterSnapshots) {
   ExpectEqualReplicas();
 }
 
+class OrderedSnapshotScenario : public SnapshotScenario {
+ protected:
+  OrderedSnapshotScenario() : SnapshotScenario({.uses_grants = true}) {}
+};
+
+TEST_F(OrderedSnapshotScenario, OneOrderPermitsEightSeals) {
+  Write();
+  Attachment& attachment = world_.FindOwner(kVolumeId)->product();
+  const pb::CreateSnapshotRequest request = MakeOrderedRequest(attachment.assignment().layout(), 7);
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(attachment.StartTentativeCut(request, 4ms, [](auto) {}), absl::OkStatus());
+    attachment.ReleaseCompletions();
+  }
+  world_.RunFor(3s);
+  EXPECT_EQ(GetDiskReport(world_.FindServer("server0")).snapshots().snapshot_count(), 8);
+}
+
 TEST_F(SnapshotScenario, TentativeCutHoldsRepliesAndIsDeletedIfRejected) {
   Write();
   Attachment& attachment = world_.FindOwner(kVolumeId)->product();
