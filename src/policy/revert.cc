@@ -62,6 +62,7 @@ absl::Status BeginRevert(pb::VolumeRecord& volume, SnapshotId snapshot_id, uint6
 }
 
 void FinishRevertCopy(pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
+  RevokeClients(volume);  // Release 3.0.0 may have started the revert, and revokes none.
   volume.mutable_layout()->clear_revert_snapshot_id();
   volume.mutable_layout()->clear_revert_sequence();
   volume.mutable_catalog()->clear_revert_error();

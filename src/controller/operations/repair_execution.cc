@@ -57,10 +57,17 @@ absl::Status CreateReplacement(const ControllerContext& context, const RepairSte
   SW_RETURN_IF_ERROR(
       context.nodes.CreateReplica(update.layout, step.replica, /*is_replacement=*/true, step.parent));
   if (!WriteLabels(context, update).empty()) return absl::OkStatus();
+  if (HasLaterLayout(context, update.layout))
+    return absl::AbortedError(fmt::format("the layout of volume {} has changed", update.layout.name()));
   return absl::FailedPreconditionError(fmt::format("no replica of volume {} answers", update.layout.name()));
 }
 
 }  // namespace
+
+bool HasLaterLayout(const ControllerContext& context, const pb::VolumeLayout& layout) {
+  const absl::StatusOr<pb::VolumeRecord> current = context.store.ReadVolume(layout.name());
+  return current.ok() && current->layout().revision() > layout.revision();
+}
 
 IdList WriteLabels(const ControllerContext& context, const LabelUpdate& update) {
   IdList labelled_ids;

@@ -21,6 +21,9 @@ void DiscardReplica(const ControllerContext& context, VolumeId volume_id, const 
 // that of a later layout.
 IdList LabelReplicas(const ControllerContext& context, const pb::VolumeRecord& volume);
 
+// True if etcd has a later revision than `layout`, so that servers may refuse a label of `layout`.
+bool HasLaterLayout(const ControllerContext& context, const pb::VolumeLayout& layout);
+
 // Returns the replicas that have stored the label.
 IdList WriteLabels(const ControllerContext& context, const LabelUpdate& update);
 

@@ -47,16 +47,29 @@ absl::StatusOr<pb::admin::Snapshot> RevertSnapshot(const ControllerContext& cont
 absl::StatusOr<pb::admin::Snapshot> AbandonRevert(const ControllerContext& context,
                                                   const pb::admin::SnapshotRequest& request) {
   const auto abandon = [&](pb::VolumeRecord& volume, Transaction& transaction) -> absl::Status {
-    SW_ASSIGN_OR_RETURN(const pb::SnapshotRecord* snapshot, FindSnapshotByName(volume, request.snapshot()));
+    SnapshotId snapshot_id = volume.catalog().revert_snapshot_id();
+    // A restore of etcd loses the name of a target that has no copy left. Any unused name then selects it.
+    const auto snapshot = FindSnapshotByName(volume, request.snapshot());
+    if (snapshot.ok()) {
+      snapshot_id = (*snapshot)->snapshot_id();
+    } else if (!IsBeingReverted(volume) || std::ranges::count(volume.catalog().snapshots(), snapshot_id,
+                                                              &pb::SnapshotRecord::snapshot_id) > 0) {
+      return snapshot.status();
+    }
     transaction.events.push_back(MakeEvent({.kind = "revert_abandoned",
                                             .volume = request.name(),
                                             .detail = request.snapshot(),
                                             .actor = context.actor}));
-    return AbandonFailedRevert(volume, snapshot->snapshot_id(), GetUnixMilliseconds());
+    return AbandonFailedRevert(volume, snapshot_id, GetUnixMilliseconds());
   };
   SW_ASSIGN_OR_RETURN(const pb::VolumeRecord volume,
                       ChangeLayout(context, request.name(), request.request_id(), abandon));
-  return DescribeNamedSnapshot(context, volume, request.snapshot());
+  if (FindSnapshotByName(volume, request.snapshot()).ok())
+    return DescribeNamedSnapshot(context, volume, request.snapshot());
+  pb::admin::Snapshot description;
+  description.set_volume(request.name());
+  description.set_name(request.snapshot());
+  return description;
 }
 
 }  // namespace sidewinder

@@ -150,6 +150,46 @@ absl::Status DeleteVolumeIf(const ControllerContext& context, const admin::Delet
   return absl::IsNotFound(status) && request.volume_id() != 0 ? absl::OkStatus() : status;
 }
 
+// Returns nullopt if a concurrent change of the layout has superseded its labels.
+absl::StatusOr<std::optional<pb::VolumeRecord>> TryResizeVolume(const ControllerContext& context,
+                                                                const admin::ResizeVolumeRequest& request) {
+  SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
+  if (WasRequestApplied(grown, request.request_id())) return grown;
+  pb::VolumeRecord original = grown;
+  const uint64_t old_size_bytes = grown.layout().size_bytes();
+  const uint64_t revision = grown.layout().revision();
+  SW_RETURN_IF_ERROR(GrowVolume(grown, request.size_bytes(), GetUnixMilliseconds()));
+  if (const absl::Status status = CheckHostSizes(context, grown, /*min_size_bytes=*/0); !status.ok())
+    return absl::FailedPreconditionError(status.message());
+  grown.mutable_layout()->set_revision(revision);  // A label names only a revision that etcd has committed.
+  SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
+                      context.reserver.ReserveGrowth(grown, request.size_bytes() - old_size_bytes));
+  // A label's size never falls, and a restore of etcd adopts it. So a check of etcd and a trial with the old
+  // size come first.
+  if (const absl::Status status = context.cache.CheckEtcdWritable(); !status.ok())
+    return absl::UnavailableError(status.message());
+  LabelUpdate trial = context.cache.ReadIndex(
+      [&](const FleetIndex& index) { return PlanLabels(original, index.topology()); });
+  const IdList tried_ids = WriteLabels(context, trial);
+  SW_ASSIGN_OR_RETURN(original, context.store.ReadVolume(request.name()));
+  if (original.layout().revision() != revision && tried_ids.size() < std::ssize(trial.replicas))
+    return std::nullopt;
+  SW_RETURN_IF_ERROR(CommitResize(original, request.size_bytes(), tried_ids, /*unix_milliseconds=*/0));
+  std::erase_if(trial.replicas,
+                [&](const auto& replica) { return !ContainsId(tried_ids, replica.replica_id()); });
+  const IdList labelled_ids = WriteLabels(context, {grown.layout(), trial.replicas});
+  if (labelled_ids.size() < tried_ids.size() && HasLaterLayout(context, grown.layout())) return std::nullopt;
+  const auto commit = [&](pb::VolumeRecord& volume, Transaction& transaction) {
+    const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
+                                           FormatSize(request.size_bytes()));
+    transaction.events.push_back(MakeEvent(
+        {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
+    return CommitResize(volume, request.size_bytes(), labelled_ids, GetUnixMilliseconds());
+  };
+  SW_ASSIGN_OR_RETURN(grown, ChangeLayout(context, request.name(), request.request_id(), commit));
+  return grown;
+}
+
 }  // namespace
 
 void WaitForAudits(const ControllerContext& context, const std::string& name) {
@@ -212,42 +252,14 @@ absl::StatusOr<admin::Volume> MoveVolume(const ControllerContext& context,
 
 absl::StatusOr<admin::Volume> ResizeVolume(const ControllerContext& context,
                                            const admin::ResizeVolumeRequest& request) {
+  constexpr int kMaxAttemptCount = 8;
   SW_RETURN_IF_ERROR(CheckNotCopyVolume(request.name()));
   WaitForAudits(context, request.name());
-  SW_ASSIGN_OR_RETURN(pb::VolumeRecord grown, context.store.ReadVolume(request.name()));
-  if (WasRequestApplied(grown, request.request_id())) return ConfirmResize(context, grown);
-  pb::VolumeRecord original = grown;
-  const uint64_t old_size_bytes = grown.layout().size_bytes();
-  const uint64_t revision = grown.layout().revision();
-  SW_RETURN_IF_ERROR(GrowVolume(grown, request.size_bytes(), GetUnixMilliseconds()));
-  if (const absl::Status status = CheckHostSizes(context, grown, /*min_size_bytes=*/0); !status.ok())
-    return absl::FailedPreconditionError(status.message());
-  grown.mutable_layout()->set_revision(revision);  // A label names only a revision that etcd has committed.
-  SW_ASSIGN_OR_RETURN(const std::vector<Reservation> reservations,
-                      context.reserver.ReserveGrowth(grown, request.size_bytes() - old_size_bytes));
-  // A label's size never falls, and a restore of etcd adopts it. So a check of etcd and a trial with the old
-  // size come first.
-  if (const absl::Status status = context.cache.CheckEtcdWritable(); !status.ok())
-    return absl::UnavailableError(status.message());
-  LabelUpdate trial = context.cache.ReadIndex(
-      [&](const FleetIndex& index) { return PlanLabels(original, index.topology()); });
-  const IdList tried_ids = WriteLabels(context, trial);
-  SW_ASSIGN_OR_RETURN(original, context.store.ReadVolume(request.name()));
-  if (original.layout().revision() != revision && tried_ids.size() < std::ssize(trial.replicas))
-    return absl::UnavailableError(fmt::format("volume {} has changed during the resize", request.name()));
-  SW_RETURN_IF_ERROR(CommitResize(original, request.size_bytes(), tried_ids, /*unix_milliseconds=*/0));
-  std::erase_if(trial.replicas,
-                [&](const auto& replica) { return !ContainsId(tried_ids, replica.replica_id()); });
-  const IdList labelled_ids = WriteLabels(context, {grown.layout(), trial.replicas});
-  const auto commit = [&](pb::VolumeRecord& volume, Transaction& transaction) {
-    const std::string detail = fmt::format("from {} to {}", FormatSize(volume.layout().size_bytes()),
-                                           FormatSize(request.size_bytes()));
-    transaction.events.push_back(MakeEvent(
-        {.kind = "volume_resized", .volume = request.name(), .detail = detail, .actor = context.actor}));
-    return CommitResize(volume, request.size_bytes(), labelled_ids, GetUnixMilliseconds());
-  };
-  SW_ASSIGN_OR_RETURN(grown, ChangeLayout(context, request.name(), request.request_id(), commit));
-  return ConfirmResize(context, grown);
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    SW_ASSIGN_OR_RETURN(const std::optional<pb::VolumeRecord> grown, TryResizeVolume(context, request));
+    if (grown) return ConfirmResize(context, *grown);
+  }
+  return absl::UnavailableError(fmt::format("volume {} has changed during the resize", request.name()));
 }
 
 absl::StatusOr<admin::Volume> SetVolumeLimits(const ControllerContext& context,
