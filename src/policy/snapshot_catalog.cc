@@ -238,6 +238,9 @@ const pb::SnapshotRecord* FindSnapshotByRequest(const pb::VolumeRecord& volume, 
 }
 
 void DescribeCatalog(const pb::VolumeRecord& volume, pb::admin::Volume& description) {
+  // A restore of etcd can lose the target's name.
+  if (IsBeingReverted(volume))
+    description.set_revert_snapshot(fmt::format("{:016x}", volume.catalog().revert_snapshot_id()));
   for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
     if (!IsSnapshotVisible(snapshot)) continue;
     description.set_snapshot_count(description.snapshot_count() + 1);

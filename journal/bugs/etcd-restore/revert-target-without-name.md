@@ -6,6 +6,6 @@
 
 **Cause.** The labels keep the target's id, but only a copy keeps its name, and `AbandonRevert` required the name.
 
-**Fix.** If the catalog lacks the target, any name that no snapshot of the volume has selects it.
+**Fix.** If the catalog lacks the target, any name that no snapshot of the volume has selects it. `volume show` prints its id, so that `--wait` and `volume wait` see the revert.
 
 **Test.** `test_failed_revert_is_abandoned_after_a_restore_has_lost_its_target`.

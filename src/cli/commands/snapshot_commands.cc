@@ -149,7 +149,10 @@ absl::Status WaitForRevert(const Arguments& arguments, AdminClient& client, cons
   pb::admin::Volume volume;
   SW_RETURN_IF_ERROR(WaitForCompletion(arguments, [&]() -> absl::StatusOr<Progress> {
     SW_ASSIGN_OR_RETURN(volume, client.Call(&AdminStub::GetVolume, query));
-    const bool has_ended = volume.revert_snapshot() != request.snapshot() || !volume.revert_error().empty();
+    // The target of an abandoned revert may be shown by its id.
+    const bool is_running = arguments.IsGiven("--abandon") ? !volume.revert_snapshot().empty()
+                                                           : volume.revert_snapshot() == request.snapshot();
+    const bool has_ended = !is_running || !volume.revert_error().empty();
     return Progress{.is_complete = volume.refreshed() && has_ended,
                     .description = "reverting " + volume.name()};
   }));

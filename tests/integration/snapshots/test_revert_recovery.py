@@ -80,7 +80,8 @@ def test_failed_revert_is_abandoned_after_a_restore_has_lost_its_target(start_cl
     wait_for_control_plane(lambda: cluster.run(*declare_lost) and cluster.get_volume("vol0")["revert_error"],
                            "the revert has failed again")
     assert cluster.run_json("snapshot", "list") == []
-    cluster.run(*REVERT, "--abandon")
+    cluster.run(*REVERT, "--abandon", "--wait")
+    cluster.attach_volume("vol0", "host0")
     check_content(cluster, data)
     with pytest.raises(CommandError, match="does not exist"):
         cluster.run(*REVERT, "--abandon")
