@@ -46,6 +46,11 @@ bool MatchesRecordFilters(const admin::ListVolumesRequest& request, const pb::Vo
          (request.server().empty() || std::ranges::any_of(volume.layout().replicas(), matches_location));
 }
 
+absl::Status MakeOutdatedCacheError(const char* kind, const std::string& name) {
+  return absl::UnavailableError(
+      fmt::format("etcd does not answer, so the controller cannot tell whether {} {:?} exists", kind, name));
+}
+
 // An empty list for a misspelled name would suggest that the node holds no volume.
 absl::Status CheckFilterNodesExist(const admin::ListVolumesRequest& request, const Topology& topology) {
   if (!request.host().empty()) {
@@ -109,12 +114,18 @@ void AddStandbyStatus(const pb::AttachmentStatus& status, admin::Volume& descrip
 
 void FlagConnectedEndpoints(NodeClient& nodes, const pb::AttachmentStatus* owner_status,
                             admin::Volume& description) {
-  if (description.has_attachment() && owner_status != nullptr)
-    FlagClients(*owner_status, *description.mutable_attachment());
+  if (description.has_attachment()) {
+    description.mutable_attachment()->set_is_unconfirmed(owner_status == nullptr);
+    if (owner_status != nullptr) FlagClients(*owner_status, *description.mutable_attachment());
+  }
   if (!description.has_standby()) return;
   const absl::StatusOr<pb::HostStatus> status =
       nodes.GetHostStatus(description.standby().host(), {description.volume_id()}, NodeClient::kQueryTimeout);
-  if (status.ok() && !status->attachments().empty()) AddStandbyStatus(status->attachments(0), description);
+  if (status.ok() && !status->attachments().empty()) {
+    AddStandbyStatus(status->attachments(0), description);
+  } else {
+    description.mutable_standby()->set_is_unconfirmed(true);
+  }
 }
 
 // Returns `server` with the state of each disk that is no longer up in `live_report`, and of its certificate.
@@ -284,6 +295,7 @@ absl::StatusOr<admin::Volume> FleetView::GetVolume(const std::string& name, Fres
   SW_RETURN_IF_ERROR(ValidateName("volume", name));
   SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
   LiveVolume volume{cache_.ReadIndex([&](const FleetIndex& index) { return index.FindVolumeByName(name); })};
+  if (!volume.record && !is_current) return MakeOutdatedCacheError("volume", name);
   if (!volume.record)
     return cache_.ReadIndex(
         [&](const FleetIndex& index) { return MakeUnknownVolumeError(index.topology(), name); });
@@ -334,7 +346,7 @@ absl::StatusOr<admin::ListVolumesReply> FleetView::ListVolumes(const admin::List
 
 absl::StatusOr<admin::ListServersReply> FleetView::ListServers(const admin::ListServersRequest& request,
                                                                Freshness freshness) const {
-  SW_RETURN_IF_ERROR(PrepareCache(freshness).status());
+  SW_ASSIGN_OR_RETURN(const bool is_current, PrepareCache(freshness));
   FleetSnapshot fleet = cache_.TakeSnapshot();
   CountNeededReplicas(fleet);
   const Topology& topology = fleet.topology;
@@ -342,7 +354,10 @@ absl::StatusOr<admin::ListServersReply> FleetView::ListServers(const admin::List
   for (const auto& [name, server] : topology.servers) {
     if (MatchesFilter(request.name(), name)) *reply.add_servers() = DescribeServer(*server, topology);
   }
-  if (!request.name().empty() && reply.servers().empty()) return MakeNotFoundError("server", request.name());
+  if (!request.name().empty() && reply.servers().empty()) {
+    return is_current || freshness == Freshness::kCached ? MakeNotFoundError("server", request.name())
+                                                         : MakeOutdatedCacheError("server", request.name());
+  }
   if (freshness != Freshness::kLive) return reply;
   std::map<std::string, std::vector<std::string>> kept_lost_volumes;
   for (const SharedVolume& volume : fleet.volumes) {

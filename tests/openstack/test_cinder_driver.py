@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import threading
 import uuid
+from unittest import mock
 
 import nbd
 import pytest
@@ -23,6 +24,7 @@ from sidewinder_cinder.driver import SidewinderDriver  # noqa: E402
 
 GIB = 1 << 30
 CONTEXT = context.get_admin_context()
+STORED_ATTACHMENTS = {}  # By volume id.
 
 
 def make_volume(**extra_specs):
@@ -37,8 +39,9 @@ def make_snapshot(volume):
 
 
 def record_attachments(volume, *hosts):
-    """Sets what Cinder's database holds."""
-    volume.volume_attachment.objects = [objects.VolumeAttachment(connector={"host": host}) for host in hosts]
+    """Sets what Cinder's database holds. The host None stands for an attachment that is only reserved."""
+    volume.volume_attachment.objects = STORED_ATTACHMENTS[volume.id] = [
+        objects.VolumeAttachment(id=str(uuid.uuid4()), connector=host and {"host": host}) for host in hosts]
 
 
 def start_driver(config_path, call_timeout=40):
@@ -74,6 +77,10 @@ class FileImageService:
 def configure_cinder(tmp_path_factory):
     cfg.CONF([], project="cinder", default_config_files=[])
     cfg.CONF.set_override("image_conversion_dir", str(tmp_path_factory.mktemp("conversion")))
+    cfg.CONF.set_override("lock_path", str(tmp_path_factory.mktemp("locks")), "oslo_concurrency")
+    with mock.patch.object(objects.VolumeAttachmentList, "get_all_by_volume_id",
+                           lambda context, volume_id: STORED_ATTACHMENTS.get(volume_id, [])):
+        yield
 
 
 @pytest.fixture

@@ -14,6 +14,7 @@ from oslo_utils import units
 
 from . import snapshot_operations, volume_operations
 from .admin_client import AdminClient, ApiError
+from .attachment_guard import AttachmentGuard
 from .capacity import read_capacity
 from .volume_settings import describe_extra_specs, parse_extra_specs
 
@@ -66,13 +67,14 @@ def refuse_operation(operation: str) -> NoReturn:
 
 @interface.volumedriver
 class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
-    """Keeps no state: each Cinder volume or snapshot is Sidewinder's of the same name."""
+    """Stores nothing: each Cinder volume or snapshot is Sidewinder's of the same name."""
 
     VERSION = "3.1.0"
 
     def __init__(self, *arguments: object, **options: object) -> None:
         super().__init__(*arguments, **options)
         self.configuration.append_config_values(OPTIONS)
+        self._guard = AttachmentGuard()
 
     @staticmethod
     def get_driver_options() -> list[Any]:
@@ -143,6 +145,23 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
             snapshot_operations.delete_unrecorded_snapshots(self._client, volume.name)
             volume_operations.delete_volume(self._client, volume.name)
 
+    def delete_group(self, context: Context, group: Any,
+                     volumes: list[Volume]) -> tuple[dict[str, str], list[dict[str, str]]]:
+        """Cinder's generic version takes VolumeIsBusy for a success, and destroys the volume's record."""
+        updates = [{"id": volume.id, "status": self._delete_group_member(volume)} for volume in volumes]
+        is_empty = all(update["status"] == "deleted" for update in updates)
+        return {"status": group.status if is_empty else "error"}, updates
+
+    def _delete_group_member(self, volume: Volume) -> str:
+        """Returns the volume's new status."""
+        try:
+            self.delete_volume(volume)
+        except exception.CinderException as error:
+            LOG.error("Keeping volume %s and its group, because %s", volume.id, error)
+            return "available" if isinstance(error, exception.VolumeIsBusy) else "error"
+        utils.clean_volume_file_locks(volume.id, self)
+        return "deleted"
+
     def extend_volume(self, volume: Volume, new_size: int) -> None:
         with run_operation("extend_volume", volume.name):
             volume_operations.grow_volume(self._client, volume.name, int(new_size) * units.Gi)
@@ -150,7 +169,7 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
     def retype(self, context: Context, volume: Volume, new_type: Any, diff: object, host: object) -> bool:
         settings = parse_extra_specs(new_type.extra_specs)
         with run_operation("retype", volume.name):
-            current_volume = self._client.call("GetVolume", name=volume.name)
+            current_volume = volume_operations.get_volume(self._client, volume.name)
             volume_operations.apply_settings(self._client, current_volume, settings)
         return True
 
@@ -168,7 +187,7 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
             raise exception.InvalidConnectorException(missing="host")
 
     def initialize_connection(self, volume: Volume, connector: Connector) -> dict[str, object]:
-        with run_operation("initialize_connection", volume.name):
+        with self._guard.guard_attach(volume), run_operation("initialize_connection", volume.name):
             endpoint = volume_operations.attach_volume(self._client, volume.name, connector["host"],
                                                        list_recorded_hosts(volume), self._maps_devices)
         if self._maps_devices:
@@ -185,17 +204,15 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
         host = connector["host"] if connector else ""
         if not force and list_recorded_hosts(volume).count(host) > 1:
             return True
-        with run_operation("terminate_connection", volume.name):
+        with self._guard.guard_detach(volume), run_operation("terminate_connection", volume.name):
             volume_operations.detach_volume(self._client, volume.name, host)
         return False
 
     @contextmanager
     def _attach_locally(self, operation: str, volume: Volume) -> Iterator[str]:
         """Yields an NBD URI on this machine."""
-        if list_recorded_hosts(volume):
-            refuse_operation(f"{operation} while volume {volume.id} is attached")
         host = self.configuration.sidewinder_image_host
-        with run_operation(operation, volume.name):
+        with self._guard.exclude_attachments(operation, volume), run_operation(operation, volume.name):
             # Also ensures that the copy of an earlier cinder-volume process has ended.
             volume_operations.remove_stale_attachments(self._client, volume.name, expected_hosts=())
             try:
@@ -230,5 +247,6 @@ class SidewinderDriver(driver.VolumeDriver):  # type: ignore[misc]
         return False
 
     def revert_to_snapshot(self, context: Context, volume: Volume, snapshot: Snapshot) -> None:
-        with run_operation("revert_to_snapshot", volume.name):
+        operation = "revert_to_snapshot"
+        with self._guard.exclude_attachments(operation, volume), run_operation(operation, volume.name):
             snapshot_operations.revert_volume(self._client, volume.name, snapshot.name)

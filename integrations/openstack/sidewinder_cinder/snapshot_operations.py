@@ -32,8 +32,15 @@ def create_snapshot(client: AdminClient, volume_name: str, name: str) -> None:
 
 
 def delete_snapshot(client: AdminClient, volume_name: str, name: str) -> None:
-    with ignore_not_found():
+    """Gives up a failed revert to it, since Cinder deletes a volume only after its snapshots."""
+    def try_delete() -> None:
+        if client.call("GetSnapshot", name=volume_name, snapshot=name).revert_error:
+            LOG.warning("Abandoning the failed revert to %s@%s", volume_name, name)
+            client.call("AbandonRevert", name=volume_name, snapshot=name)
         client.call("DeleteSnapshot", name=volume_name, snapshot=name)
+
+    with ignore_not_found():
+        retry_refusals(try_delete)
 
 
 def delete_unrecorded_snapshots(client: AdminClient, volume_name: str) -> None:

@@ -39,6 +39,16 @@ def ignore_not_found() -> Iterator[None]:
             raise
 
 
+def get_volume(client: AdminClient, name: str) -> Message:
+    """Unless the result is `refreshed`, it does not show that a change is needless."""
+    volume = client.call("GetVolume", name=name)
+    if volume.refreshed:
+        return volume
+    # A controller that is cut off from etcd fails this call, which moves the client to the next one.
+    client.call("ListSnapshots", volume=name, page_size=1)
+    return client.call("GetVolume", name=name)
+
+
 def get_endpoints(volume: Message) -> dict[str, Message]:
     """Returns the standby and then the owner, by host name."""
     return {endpoint.host: endpoint for endpoint in (volume.standby, volume.attachment) if endpoint.host}
@@ -47,32 +57,34 @@ def get_endpoints(volume: Message) -> dict[str, Message]:
 def create_volume(client: AdminClient, name: str, size_bytes: int, serial: str, settings: VolumeSettings,
                   **source: str) -> None:
     """`source` has the fields source_volume and source_snapshot of a clone."""
+    clone_fields: dict[str, object] = {**source, "uses_default_fencing": True} if source else {}
     try:
         volume = client.call("CloneVolume" if source else "CreateVolume", name=name, size_bytes=size_bytes,
                              disk_serial=serial, replica_count=settings.replica_count,
-                             fencing=settings.fencing, **source)
+                             fencing=settings.fencing, **clone_fields)
     except ApiError as error:
         if error.code != "ALREADY_EXISTS":
             raise
-        volume = client.call("GetVolume", name=name)
+        volume = get_volume(client, name)
         if (volume.size_bytes, volume.disk_serial) != (size_bytes, serial):
             raise
     apply_settings(client, volume, settings)
 
 
 def apply_settings(client: AdminClient, volume: Message, settings: VolumeSettings) -> None:
-    if volume.replica_count != settings.replica_count:  # First, because the cluster may lack the room.
+    may_be_outdated = not volume.refreshed
+    if may_be_outdated or volume.replica_count != settings.replica_count:  # First, as it can lack space.
         client.call("SetReplicaCount", name=volume.name, replica_count=settings.replica_count)
-    if settings.fencing not in ("", volume.fencing):
+    if settings.fencing and (may_be_outdated or volume.fencing != settings.fencing):
         client.call("SetVolumeFencing", name=volume.name, fencing=settings.fencing)
     limits = {"iops_limit": settings.iops_limit, "bytes_per_second_limit": settings.bytes_per_second_limit}
-    if any(getattr(volume, key) != limit for key, limit in limits.items()):
+    if may_be_outdated or any(getattr(volume, key) != limit for key, limit in limits.items()):
         client.call("SetVolumeLimits", name=volume.name, **limits)
 
 
 def grow_volume(client: AdminClient, name: str, size_bytes: int) -> None:
     """The volume may already be larger, after a growth whose reply Cinder did not get."""
-    size_bytes = max(size_bytes, client.call("GetVolume", name=name).size_bytes)
+    size_bytes = max(size_bytes, get_volume(client, name).size_bytes)
     retry_refusals(partial(client.call, "ResizeVolume", name=name, size_bytes=size_bytes))
 
 
@@ -93,6 +105,8 @@ def attach_volume(client: AdminClient, name: str, host: str, recorded_hosts: Col
         if host not in get_endpoints(volume):
             volume = client.call("AttachVolume", name=name, host=host, standby=bool(volume.attachment.host),
                                  maps_device=maps_device)
+        elif not volume.refreshed or get_endpoints(volume)[host].is_unconfirmed:
+            raise ApiError("FAILED_PRECONDITION", f"the attachment of volume {name} to {host} is unconfirmed")
         if host not in get_endpoints(volume):
             raise ApiError("ABORTED", f"a concurrent request detached volume {name} from {host}")
         if volume.state == volume.STALLED:
@@ -124,16 +138,17 @@ def remove_stale_attachments(client: AdminClient, name: str, expected_hosts: Col
 
     Cinder has not asked for that, so it requires each to confirm that it has no client, and is never forced.
     """
-    volume = client.call("GetVolume", name=name)
+    volume = get_volume(client, name)
     stale_endpoints = [endpoint for host, endpoint in get_endpoints(volume).items()
                        if host not in expected_hosts]
     for endpoint in stale_endpoints:
-        if not volume.refreshed:
-            raise ApiError("FAILED_PRECONDITION", f"volume {name} may be in use on {endpoint.host}; if it is "
-                                                  f"not, run `sidewinder volume detach {name} --force`")
+        if not volume.refreshed or endpoint.is_unconfirmed:
+            command = f"sidewinder volume detach {name} --host {endpoint.host} --force"
+            raise ApiError("FAILED_PRECONDITION",
+                           f"volume {name} may be in use on {endpoint.host}; if it is not, run `{command}`")
         if endpoint.has_client or endpoint.has_lost_client:
             raise exception.VolumeIsBusy(f"volume {name} has a client on {endpoint.host}; stop that first")
     for endpoint in stale_endpoints:
         LOG.warning("Detaching volume %s from %s, where Cinder expects no attachment", name, endpoint.host)
         client.call("DetachVolume", name=name, host=endpoint.host)
-    return client.call("GetVolume", name=name) if stale_endpoints else volume
+    return get_volume(client, name) if stale_endpoints else volume

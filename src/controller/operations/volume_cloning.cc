@@ -145,8 +145,10 @@ absl::StatusOr<pb::VolumeRecord> CloneSnapshot(const ControllerContext& context,
   pb::VolumeLayout layout =
       MakeEmptyLayout(request.name(), std::max(request.size_bytes(), snapshot.size_bytes()), replica_count);
   SetExplicitDiskSerial(layout, request.disk_serial());
+  const bool is_quorum_default = request.uses_default_fencing() ? context.policy.is_quorum_default
+                                                                : source.layout().is_quorum_requested();
   SW_ASSIGN_OR_RETURN(const bool is_quorum,
-                      ResolveFencingMode(context, request.fencing(), source.layout().is_quorum_requested()));
+                      ResolveFencingMode(context, request.fencing(), is_quorum_default));
   layout.set_is_quorum_requested(is_quorum);
   std::vector<CloneParent> parents;
   SW_RETURN_IF_ERROR(context.cache.ReadIndex([&](const FleetIndex& index) {
