@@ -8,6 +8,7 @@
 #include "controller/access_authority.h"
 #include "controller/storage/stored_format.h"
 #include "policy/etcd_history.h"
+#include "policy/node_claims.h"
 #include "policy/replica_labels.h"
 #include "proto/access.pb.h"
 #include "proto/host.pb.h"
@@ -53,11 +54,11 @@ absl::StatusOr<Reply> NodeClient::CallNode(const Identity& node, NodeMethod meth
     call.cluster_id = cache_.GetClusterId();
     if (call.cluster_id != 0) status = transport_.SendCall(call);
   }
-  reply.DiscardUnknownFields();  // Parts of it may be stored; see policy/node_claims.h.
+  SanitizeMessage(reply);  // Parts of it may be stored or printed.
   if (status.ok()) return reply;
   return absl::Status(status.code(), fmt::format("{} {}{}: {}", GetRoleName(node.role), node.name,
                                                  IsOutcomeUnknown(status) ? " does not answer" : "",
-                                                 std::string(status.message())));
+                                                 ReplaceControlCharacters(std::string(status.message()))));
 }
 
 absl::Status NodeClient::ChangeReplica(const std::string& server, NodeMethod method,

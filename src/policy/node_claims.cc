@@ -23,7 +23,51 @@ absl::Status CheckClaimLimit(const char* subject, size_t count, size_t max_count
   return absl::InvalidArgumentError(fmt::format("{} {} exceed the limit of {}", count, subject, max_count));
 }
 
+void SanitizeStrings(google::protobuf::Message& message) {
+  using google::protobuf::FieldDescriptor;
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  for (const FieldDescriptor* field : fields) {
+    const bool is_string = field->type() == FieldDescriptor::TYPE_STRING;
+    if (!is_string && field->type() != FieldDescriptor::TYPE_MESSAGE) continue;
+    if (field->is_repeated()) {
+      for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+        if (is_string) {
+          const std::string text = reflection.GetRepeatedString(message, field, index);
+          reflection.SetRepeatedString(&message, field, index, ReplaceControlCharacters(text));
+        } else {
+          SanitizeStrings(*reflection.MutableRepeatedMessage(&message, field, index));
+        }
+      }
+    } else if (is_string) {
+      reflection.SetString(&message, field, ReplaceControlCharacters(reflection.GetString(message, field)));
+    } else {
+      SanitizeStrings(*reflection.MutableMessage(&message, field));
+    }
+  }
+}
+
 }  // namespace
+
+std::string ReplaceControlCharacters(std::string_view text) {
+  std::string result;
+  result.reserve(text.size());
+  for (const char character : text) {
+    const auto byte = static_cast<unsigned char>(character);
+    if (byte >= 0x80 && byte <= 0x9f && result.ends_with('\xc2')) {  // U+0080 to U+009F in UTF-8.
+      result.back() = '?';
+    } else {
+      result += byte < 0x20 || byte == 0x7f ? '?' : character;
+    }
+  }
+  return result;
+}
+
+void SanitizeMessage(google::protobuf::Message& message) {
+  message.DiscardUnknownFields();
+  SanitizeStrings(message);
+}
 
 absl::Status CheckClaimLimits(const pb::HostHeartbeat& heartbeat) {
   for (const pb::AttachmentStatus& status : heartbeat.status().attachments())

@@ -13,10 +13,17 @@ absl::Status CheckClaimLimits(const pb::ServerHeartbeat& heartbeat);
 absl::Status CheckClaimLimits(const pb::ReportEventsRequest& request);
 absl::Status CheckClaimLimits(const google::protobuf::Message& volume_request);
 
-// Returns `request` without its unknown fields, if the rest is within the limits.
+// Replaces each control character by a question mark, so that a node's text cannot control a terminal or
+// forge a line of output.
+std::string ReplaceControlCharacters(std::string_view text);
+
+// Does so in every string field, and discards the unknown fields.
+void SanitizeMessage(google::protobuf::Message& message);
+
+// Returns `request` after SanitizeMessage, if it is then within the limits.
 template <typename Request>
 absl::StatusOr<Request> SanitizeClaim(Request request) {
-  request.DiscardUnknownFields();
+  SanitizeMessage(request);
   if (absl::Status status = CheckClaimLimits(request); !status.ok()) return status;
   return request;
 }

@@ -115,3 +115,14 @@ def test_event_from_a_later_time_cannot_displace_real_ones(cluster):
     assert call_method(cluster, "host1", "controller0", "NodeService/ReportEvents", request)[0] == OK
     (event,) = list_events(cluster, "volume_fenced")
     check_promise(event["unix_microseconds"] < 1e6 * (time.time() + 3600), f"the event is {event}")
+
+
+def test_control_characters_of_a_host_do_not_reach_the_terminal(cluster):
+    text = "a\x1b[2J\n\x9b\u00e9"
+    cluster.run("cluster", "stop", "host1")
+    heartbeat = {1: {1: "host1", 2: "127.0.0.1:1", 100: text}}
+    method = "NodeService/SendHostHeartbeat"
+    wait_for_promise(lambda: call_method(cluster, "host1", "controller0", method, heartbeat)[0] == OK,
+                     "the heartbeat is accepted", 30)
+    domains = {host["name"]: host["failure_domain"] for host in cluster.run_json("host", "list")}
+    assert domains["host1"] == "a?[2J??\u00e9"
