@@ -7,10 +7,14 @@
 #include <map>
 #include <mutex>
 
+#include "base/revocation_list.h"
 #include "service/rpc.h"
 
 namespace sidewinder {
 namespace {
+
+// Calls up to this count are not worth the cost of watching their caller's revocation.
+constexpr int kMaxUnwatchedCallCount = 8;
 
 std::atomic<int> max_node_call_count;
 std::atomic<int> node_call_count;
@@ -19,8 +23,11 @@ std::atomic<int> node_call_count;
 struct RunningCall {
   std::atomic<int>* caller_call_count = nullptr;
   bool exceeds_limit = false;
+  RevocationList::Watch revocation_watch;
 };
 thread_local RunningCall running_call;
+
+int GetReservedThreadCount(int max_call_count) { return std::max(4, max_call_count / 8); }
 
 // The two callbacks enclose a call's handler and the sending of its reply, which the caller can stall.
 class CallCounter final : public grpc::Server::GlobalCallbacks {
@@ -30,8 +37,17 @@ class CallCounter final : public grpc::Server::GlobalCallbacks {
     if (!peer || peer->role == Role::kController || IsApiClient(peer->role)) return;
     std::atomic<int>& call_count = GetCallCount(*peer);
     const int free_count = max_node_call_count - ++node_call_count;
-    running_call = {.caller_call_count = &call_count, .exceeds_limit = ++call_count > free_count};
-    if (running_call.exceeds_limit) context->TryCancel();
+    const int own_count = ++call_count;
+    // A caller's only call may take a reserved thread, so other callers cannot stop its heartbeats.
+    const int reserved_count = own_count == 1 ? GetReservedThreadCount(max_node_call_count) : 0;
+    running_call = {.caller_call_count = &call_count,
+                    .exceeds_limit = own_count > free_count + reserved_count};
+    if (running_call.exceeds_limit) {
+      context->TryCancel();
+    } else if (own_count > kMaxUnwatchedCallCount) {
+      running_call.revocation_watch =
+          GetRevocationList().WatchPeer(GetPeerCertificate(*context), [context] { context->TryCancel(); });
+    }
   }
 
   void PostSynchronousRequest(grpc::ServerContext*) override {
@@ -52,11 +68,13 @@ class CallCounter final : public grpc::Server::GlobalCallbacks {
 
 }  // namespace
 
-void SetNodeCallLimit(int max_call_count) {
+int SetNodeCallLimit(int max_call_count) {
   max_node_call_count = max_call_count;
   static std::once_flag installation;
   // gRPC 1.51 takes ownership, although its header says otherwise.
   std::call_once(installation, [] { grpc::Server::SetGlobalCallbacks(new CallCounter); });
+  // One reserve is for the first call of each node, and the other for controllers and API clients.
+  return max_call_count + 2 * GetReservedThreadCount(max_call_count);
 }
 
 absl::Status CheckNodeCallLimit() {

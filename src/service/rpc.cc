@@ -132,7 +132,7 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
     size_t max_buffer_bytes) const {
   absl::StatusOr<FileDescriptor> listening_socket = ListenOnTcpAddress(listen_address);
   if (!listening_socket.ok()) return MakeListenError(listen_address);
-  SetNodeCallLimit(max_thread_count);
+  const int total_thread_count = SetNodeCallLimit(max_thread_count);
   grpc::ServerBuilder builder;
   using grpc::experimental::ExternalConnectionAcceptor;
   const std::shared_ptr<ExternalConnectionAcceptor> acceptor =
@@ -146,7 +146,7 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcTransport::StartServer(
   builder.SetMaxReceiveMessageSize(kMaxRequestMessageBytes);
   // Idle threads up to this count are reused. With gRPC's default of 2, most concurrent calls start a thread.
   builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, std::max(8, max_thread_count / 16));
-  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(max_thread_count).Resize(max_buffer_bytes));
+  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(total_thread_count).Resize(max_buffer_bytes));
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
   if (!server) return MakeListenError(listen_address);
@@ -196,6 +196,10 @@ std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context) 
     if (const std::optional<Role> role = ParseRole(std::string(field))) return Identity{name, *role};
   }
   return std::nullopt;
+}
+
+PeerCertificate GetPeerCertificate(const grpc::ServerContextBase& context) {
+  return DescribePem(GetPeerProperty(context, GRPC_X509_PEM_CERT_PROPERTY_NAME));
 }
 
 absl::Status RequireRole(const grpc::ServerContextBase& context, std::initializer_list<Role> roles) {

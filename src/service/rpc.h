@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/peer_certificate.h"
 #include "base/types.h"
 #include "service/identity.h"
 #include "service/node_config.h"
@@ -53,9 +54,9 @@ class RpcTransport {
   explicit RpcTransport(const std::optional<TlsConfig>& tls);
 
   // `services` must outlive the result. Each synchronous call in progress takes one thread; calls beyond
-  // `max_thread_count` fail with ResourceExhausted. With TLS, one host or server gets half of the free ones,
-  // and RequestMeter limits each caller's connections and incomplete requests. gRPC cancels any calls once
-  // the buffers of all callers exceed `max_buffer_bytes`.
+  // `max_thread_count` and the reserves of SetNodeCallLimit fail with ResourceExhausted. With TLS, one host
+  // or server gets half of the free ones, and RequestMeter limits each caller's connections and incomplete
+  // requests. gRPC cancels any calls once the buffers of all callers exceed `max_buffer_bytes`.
   absl::StatusOr<std::unique_ptr<RpcServer>> StartServer(const std::string& listen_address,
                                                          const std::vector<grpc::Service*>& services,
                                                          int max_thread_count = 512,
@@ -79,6 +80,7 @@ class RpcTransport {
 
 // Returns what the caller's certificate states; nullopt in plaintext or if it names no role.
 std::optional<Identity> GetPeerIdentity(const grpc::ServerContextBase& context);
+PeerCertificate GetPeerCertificate(const grpc::ServerContextBase& context);
 
 // Both return PermissionDenied for any other caller, Unauthenticated for a revoked one, and Unavailable for
 // one with too many calls. A plaintext server authorizes every caller.

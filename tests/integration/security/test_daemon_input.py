@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 import wire_clients as wire
-from case_helpers import KIB, MIB, check_promise, wait_for_promise
+from case_helpers import KIB, MIB, check_promise, known_bug, wait_for_promise
 from harness import SIDEWINDER_EXECUTABLE, connect_nbd
 from wire_clients import call_method
 
@@ -194,3 +194,20 @@ def test_large_requests_of_a_refused_caller_take_bounded_memory(cluster, node, m
     added_bytes = read_peak_memory(cluster.list_nodes()[node]) - initial_bytes
     check_promise(added_bytes < 768 * MIB, f"the requests took {added_bytes // MIB} MiB")
     cluster.create_attached_volumes(1, "64M")
+
+
+@known_bug("nothing limits the connections that have not finished their handshake",
+           "idle connections have blocked the revocation")
+def test_connections_without_a_certificate_do_not_block_a_revocation(start_cluster, exit_stack):
+    cluster = start_cluster(servers=2, disks_per_server=1, hosts=1)
+    node = cluster.list_nodes()["controller0"]
+    descriptor_limit = len(os.listdir(f"/proc/{node['pid']}/fd")) + 100
+    resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    for _ in range(150):
+        exit_stack.enter_context(connect_tcp(node["rpc_address"]))
+    with suppress(subprocess.TimeoutExpired):
+        command = [cluster.executable, "certificate", "revoke", cluster.directory / "host0/host.crt",
+                   "--cluster", cluster.directory]
+        if subprocess.run(command, capture_output=True, timeout=8).returncode == 0:
+            return
+    check_promise(False, "idle connections have blocked the revocation")

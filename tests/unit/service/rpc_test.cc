@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/revocation_list.h"
 #include "proto/server.grpc.pb.h"
 #include "service/failover_client.h"
 #include "tests/unit/service/loopback_address.h"
@@ -120,6 +121,68 @@ TEST_F(RpcTest, HostsCannotTakeAllThreads) {
   EXPECT_EQ(failed_call_count, kThreadCount * 5 / 4);
   // The server counts a call until shortly after its reply.
   for (int attempt = 0; !call(first_client).ok(); ++attempt) ASSERT_LT(attempt, 1000);
+}
+
+// Holds each call of ListReplicas until it is cancelled, as a caller does that reads no reply.
+class StalledCallTest : public RpcTest {
+ protected:
+  struct StallingService : AuthorizingService {
+    grpc::Status ListReplicas(grpc::ServerContext* context, const pb::ListReplicasRequest*,
+                              pb::ListReplicasReply*) override {
+      const absl::Status status = RequireRole(*context, {Role::kHost});
+      if (!status.ok() || GetPeerIdentity(*context)->name == "host0") return ToGrpcStatus(status);
+      ++stalled_call_count;
+      while (!context->IsCancelled()) std::this_thread::sleep_for(10ms);
+      return grpc::Status::CANCELLED;
+    }
+
+    std::atomic<int> stalled_call_count = 0;
+  };
+
+  ~StalledCallTest() override {
+    GetRevocationList().Replace(0, {});
+    server_.reset();
+  }
+
+  // Starts calls as `host` until one fails.
+  void StartCallsUntilRefused(const std::string& host) {
+    FailoverClient& client = clients_.emplace_back(RpcTransport(authority_.IssueFiles({host, Role::kHost})),
+                                                   std::vector{address_}, Role::kServer);
+    for (const int initial_count = ended_call_count_; ended_call_count_ == initial_count;) {
+      const int previous_count = service_.stalled_call_count + ended_call_count_;
+      threads_.emplace_back([&] {
+        client.Call(&Stub::ListReplicas, pb::ListReplicasRequest(), 60s).IgnoreError();
+        ++ended_call_count_;
+      });
+      while (service_.stalled_call_count + ended_call_count_ == previous_count)
+        std::this_thread::sleep_for(1ms);
+    }
+  }
+
+  static constexpr int kThreadCount = 128;
+  StallingService service_;
+  std::unique_ptr<RpcServer> server_ =
+      RpcTransport(server_tls_).StartServer(address_, {&service_}, kThreadCount).value();
+  std::atomic<int> ended_call_count_ = 0;
+  std::list<FailoverClient> clients_;
+  std::vector<std::jthread> threads_;
+};
+
+TEST_F(StalledCallTest, StolenCertificatesLeaveThreadsForOtherCallers) {
+  for (int index = 0; index < 12; ++index) StartCallsUntilRefused("stolen" + std::to_string(index));
+  EXPECT_EQ(CallAsHost0(Connect(authority_.IssueFiles({"host0", Role::kHost}))), absl::StatusCode::kOk);
+  for (int index = 12; index < 40; ++index) StartCallsUntilRefused("stolen" + std::to_string(index));
+  EXPECT_EQ(CallAsAdmin(Connect(admin_tls_)), absl::StatusCode::kOk);
+}
+
+TEST_F(StalledCallTest, RevocationEndsTheCallsOfItsHost) {
+  StartCallsUntilRefused("stolen");
+  ASSERT_EQ(service_.stalled_call_count, kThreadCount / 2);
+  GetRevocationList().Replace(1, {MakeNodeSubject("host", "stolen")});
+  for (int attempt = 0; std::ssize(threads_) - ended_call_count_ > 8; ++attempt) {
+    ASSERT_LT(attempt, 1000);
+    std::this_thread::sleep_for(10ms);
+  }
 }
 
 TEST_F(RpcTest, RefusesUnauthenticatedPeers) {
