@@ -2,26 +2,60 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cstdlib>
+
 #include "service/files.h"
 #include "service/heartbeat_loop.h"
+#include "service/revocation_merge.h"
 
 namespace sidewinder {
 
-// The servers of several clusters can share a directory, but not an address.
-RevocationFile::RevocationFile(const std::filesystem::path& run_directory, const NodeConfig& node)
-    : path_(run_directory / (node.rpc.advertise_address + ".revocations")) {
-  const absl::StatusOr<std::string> bytes = ReadFile(path_);
-  if (!bytes.ok() || !revocations_.ParseFromString(*bytes)) revocations_.Clear();
+RevocationFile::RevocationFile(const std::filesystem::path& run_directory, const NodeConfig& node) {
+  // The servers of several clusters can share a directory, but not an address.
+  const std::string file_name = node.rpc.advertise_address + ".revocations";
+  paths_.push_back(run_directory / file_name);
+  // systemd sets it for the packaged server. Unlike `run_directory`, it outlives a reboot.
+  if (const char* state_directory = secure_getenv("STATE_DIRECTORY"))
+    paths_.push_back(std::filesystem::path(state_directory) / file_name);
+  for (const std::filesystem::path& path : paths_) {
+    const absl::StatusOr<std::string> bytes = ReadFile(path);
+    if (bytes.ok() && revocations_.ParseFromString(*bytes)) break;
+    revocations_.Clear();
+  }
   ApplyRevocations(revocations_);
 }
 
 void RevocationFile::ApplyReply(const pb::HeartbeatReply& reply) {
-  is_requested_ = reply.lacks_revocations();
-  if (!reply.has_revocations()) return;
+  const bool was_sent = std::exchange(sends_list_, reply.lacks_revocations());
+  if (!reply.has_revocations()) {
+    // A reboot has removed one file, and release 3.0.0 did not write the other.
+    if (!is_stored_ && paths_.size() > 1 && revocations_.version() != 0) StoreList();
+    return;
+  }
+  pb::Revocations merged = reply.revocations();
+  const bool lacks_changes = MergeRevocations(revocations_, merged);
+  ApplyRevocations(merged);
+  if (lacks_changes && !was_sent) {
+    sends_list_ = true;  // A controller accepts only the stored list, which has a signature.
+    return;
+  }
+  if (lacks_changes) {
+    spdlog::error(
+        "the controller has not adopted the revocations of version={}; repeat those that `sidewinder "
+        "certificate list-revoked` lacks",
+        revocations_.version());
+  }
   revocations_ = reply.revocations();
-  const absl::Status status = ReplaceFile(path_, revocations_.SerializeAsString(), {.mode = 0600});
-  if (!status.ok()) spdlog::error("a restart will forget the revocations: {}", status.ToString());
-  ApplyRevocations(revocations_);
+  StoreList();
+}
+
+void RevocationFile::StoreList() {
+  is_stored_ = true;
+  for (const std::filesystem::path& path : paths_) {
+    const absl::Status status =
+        ReplaceFile(path, revocations_.SerializeAsString(), {.mode = 0600, .sync = true});
+    if (!status.ok()) spdlog::error("a restart may forget the revocations: {}", status.ToString());
+  }
 }
 
 }  // namespace sidewinder

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "proto/node.pb.h"
 #include "service/grant_signature.h"
@@ -8,7 +9,7 @@
 
 namespace sidewinder {
 
-// The revocations of a host or server. Keeps them through a restart of the daemon, and returns them to an
+// The revocations of a host or server. Keeps them through a restart or a reboot, and returns them to an
 // etcd that was restored.
 class RevocationFile {
  public:
@@ -20,14 +21,17 @@ class RevocationFile {
     heartbeat.set_revocation_version(revocations_.version());
     heartbeat.set_revocation_signer_id(GetGrantSignerId(revocations_.signature()));
     heartbeat.clear_revocations();
-    if (is_requested_) *heartbeat.mutable_revocations() = revocations_;
+    if (sends_list_) *heartbeat.mutable_revocations() = revocations_;
   }
   void ApplyReply(const pb::HeartbeatReply& reply);
 
  private:
-  const std::filesystem::path path_;
+  void StoreList();
+
+  std::vector<std::filesystem::path> paths_;
   pb::Revocations revocations_;
-  bool is_requested_ = false;
+  bool is_stored_ = false;   // This process has written the files.
+  bool sends_list_ = false;  // In the next heartbeat.
 };
 
 }  // namespace sidewinder

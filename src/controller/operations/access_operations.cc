@@ -5,30 +5,41 @@
 #include "base/revocation_list.h"
 #include "base/status_macros.h"
 #include "base/units.h"
+#include "service/revocation_merge.h"
 
 namespace sidewinder {
 namespace {
 
 constexpr size_t kKeyIdLength = 64;
 
-// Stores `events` only if the list changes.
+// Stores `events` only if the subject's state changes.
 absl::Status SetSubjectRevoked(const ControllerContext& context, const std::string& subject, bool is_revoked,
                                const std::vector<pb::Event>& events) {
+  const bool is_key = subject.starts_with(MakeKeySubject(""));
   const auto update = [&](Transaction& transaction) {
-    pb::Revocations revocations = transaction.value.cluster().revocations();
-    const auto entry = std::ranges::find(revocations.subjects(), subject);
-    if (is_revoked == (entry != revocations.subjects().end())) return absl::OkStatus();
-    if (is_revoked) {
+    pb::Revocations& revocations = *transaction.value.mutable_cluster()->mutable_revocations();
+    const bool was_revoked = std::ranges::count(revocations.subjects(), subject) != 0;
+    if (is_key && was_revoked) return absl::OkStatus();
+    revocations.set_version(AdvanceCounter(revocations.version(), GetUnixMilliseconds()));
+    if (is_key) {
       revocations.add_subjects(subject);
     } else {
-      revocations.mutable_subjects()->erase(entry);
+      // Also without a change, since a restored etcd may yet get the opposite one back from a node.
+      SetNodeRevoked(revocations, subject, is_revoked, revocations.version());
     }
-    revocations.set_version(AdvanceCounter(revocations.version(), GetUnixMilliseconds()));
-    *transaction.value.mutable_cluster()->mutable_revocations() = std::move(revocations);
-    transaction.events = events;
+    if (is_revoked != was_revoked) transaction.events = events;
     return absl::OkStatus();
   };
   return context.store.UpdateValue(MakeClusterKey(), update).status();
+}
+
+// Returns whether `stored` has changed.
+bool CombineRevocations(pb::Revocations claim, pb::Revocations& stored) {
+  const bool is_claim_later = claim.version() > stored.version();
+  if (is_claim_later) stored.Swap(&claim);
+  if (!MergeRevocations(claim, stored)) return is_claim_later;
+  stored.set_version(AdvanceCounter(stored.version(), GetUnixMilliseconds()));
+  return true;
 }
 
 }  // namespace
@@ -67,14 +78,11 @@ absl::Status RevokeNode(const ControllerContext& context, const Identity& node) 
 absl::Status AdoptRevocations(const ControllerContext& context, const pb::Revocations& claim) {
   if (claim.version() == 0) return absl::OkStatus();
   const pb::Revocations revocations = context.access.VerifyRevocations(claim);
-  const auto is_later = [&](const pb::ClusterRecord& cluster) {
-    return revocations.version() > cluster.revocations().version();
-  };
-  if (!context.cache.ReadIndex([&](const FleetIndex& index) { return is_later(index.topology().cluster); }))
-    return absl::OkStatus();
+  pb::Revocations cached =
+      context.cache.ReadIndex([](const FleetIndex& index) { return index.topology().cluster.revocations(); });
+  if (!CombineRevocations(revocations, cached)) return absl::OkStatus();
   const auto adopt = [&](Transaction& transaction) {
-    if (is_later(transaction.value.cluster()))
-      *transaction.value.mutable_cluster()->mutable_revocations() = revocations;
+    CombineRevocations(revocations, *transaction.value.mutable_cluster()->mutable_revocations());
     return absl::OkStatus();
   };
   return context.store.UpdateValue(MakeClusterKey(), adopt).status();

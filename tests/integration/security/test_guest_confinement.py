@@ -14,8 +14,8 @@ from uuid import uuid4
 
 import pytest
 
-from case_helpers import check_promise
-from harness import REPOSITORY_ROOT
+from case_helpers import check_promise, known_bug
+from harness import REPOSITORY_ROOT, wait_until
 from scripted_clients import RawNbdClient, attach_volume
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
@@ -25,15 +25,20 @@ UUIDS = {"vm0": uuid4(), "vm1": uuid4()}
 GET_FEATURES_REQUEST = struct.pack("<III", 1, 1, 0)
 
 
+def start_in_mount_namespace(cluster):
+    """Returns the id of host0's process."""
+    subprocess.run(["unshare", "--mount", cluster.executable, "cluster", "start", "host0", "--cluster",
+                    cluster.directory], check=True)
+    return cluster.list_nodes()["host0"]["pid"]
+
+
 class ConfinedHost:
     """A host with the volumes vol0 and vol1, to which the test's process looks like a domain's QEMU."""
 
-    def __init__(self, cluster, directory):
+    def __init__(self, cluster, directory, start_daemon=start_in_mount_namespace):
         self.cluster = cluster
         cluster.run("cluster", "stop", "host0")
-        subprocess.run(["unshare", "--mount", cluster.executable, "cluster", "start", "host0", "--cluster",
-                        cluster.directory], check=True)
-        self._host_id = cluster.list_nodes()["host0"]["pid"]
+        self._host_id = start_daemon(cluster)
         self._label_path = directory / "attr/apparmor/current"
         self._label_path.parent.mkdir(parents=True)
         self._hook_path = directory / "qemu.d/sidewinder"
@@ -120,6 +125,23 @@ def test_domain_opens_only_its_own_volumes(host):
     host.call_hook("vm0", "release", ["vol0"])
     assert host.list_open_volumes("vm0") == []
     assert host.list_open_volumes("vm1") == ["vol1"]
+
+
+@known_bug("the daemon cannot read the label of a process in another PID namespace",
+           "a domain without a permit opened a volume")
+def test_daemon_in_its_own_pid_namespace_checks_permits(start_cluster, tmp_path, exit_stack):
+    def start_in_pid_namespace(cluster):
+        parent = exit_stack.enter_context(subprocess.Popen(
+            ["unshare", "--mount", "--pid", "--kill-child", cluster.executable, "host", "--config",
+             cluster.list_nodes()["host0"]["config_file"]]))
+        exit_stack.callback(parent.kill)
+        cluster.create_volume("probe", "64M")
+        wait_until(lambda: cluster.run("volume", "attach", "probe", "--host", "host0",
+                                       check=False).returncode == 0, "host0 runs")
+        return int(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text())
+
+    host = ConfinedHost(start_cluster(servers=2), tmp_path, start_in_pid_namespace)
+    check_promise(host.list_open_volumes("vm0") == [], "a domain without a permit opened a volume")
 
 
 def test_hot_plug_takes_a_volume_from_the_domain_that_unplugged_it(host):

@@ -1,11 +1,14 @@
 """A revocation outlives a restart of a node and a restore of etcd."""
 
+import re
+import shutil
 import subprocess
 
 from case_helpers import check_promise, known_bug, wait_for_promise
 from control_helpers import run_etcdctl
 from harness import wait_until
-from restore_helpers import OLD_DATA, create_written_volume, restore_etcd, save_snapshot, stop_control_plane
+from restore_helpers import (OLD_DATA, create_written_volume, restore_etcd, retry_command, save_snapshot,
+                             stop_control_plane)
 from wire_clients import OK, DataConnection, call_method, read_attachment
 
 UNAUTHENTICATED = 16
@@ -48,6 +51,51 @@ def test_restored_etcd_gets_the_revocations_back(start_cluster):
     revoke_host0(cluster)
     restore_etcd(cluster)
     wait_for_promise(is_refused, "the controller refuses the revoked host", 20)
+
+
+def list_revoked_subjects(cluster):
+    return cluster.run("certificate", "list-revoked").stdout
+
+
+def test_changes_before_and_after_a_restore_are_merged(start_cluster):
+    """No node can return its list before the operator has changed the restored one."""
+    def remove_host(name):
+        cluster.run("cluster", "stop", name)
+        cluster.run("host", "remove", name)
+
+    cluster = start_cluster(servers=2, hosts=5)
+    remove_host("host1")
+    save_snapshot(cluster)
+    cluster.run("host", "allow", "host1")
+    remove_host("host2")
+    remove_host("host3")
+    revoke_host0(cluster)
+    (first_key_id,) = re.findall("[0-9a-f]{64}", list_revoked_subjects(cluster))
+    nodes = ("server0", "server1", "host0", "host4")
+    cluster.run("cluster", "pause", *nodes)
+    restore_etcd(cluster)
+    retry_command(cluster, "certificate", "revoke", cluster.directory / "host4/host.crt")
+    cluster.run("host", "allow", "host3")
+    (second_key_id,) = re.findall("[0-9a-f]{64}", list_revoked_subjects(cluster))
+    cluster.run("cluster", "resume", *nodes)
+    wait_for_promise(lambda: first_key_id in list_revoked_subjects(cluster), "the first key is revoked", 20)
+    subjects = re.findall(r"[0-9a-f]{64}|host\d", list_revoked_subjects(cluster))
+    assert set(subjects) == {first_key_id, second_key_id, "host2"}
+
+
+def test_rebooted_servers_return_the_revocations(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("STATE_DIRECTORY", str(tmp_path))  # As systemd does for sidewinder-server.
+    cluster = start_cluster(servers=2, hosts=1)
+    save_snapshot(cluster)
+    revoke_host0(cluster)
+    subjects = list_revoked_subjects(cluster)
+    wait_for_promise(lambda: len(list(tmp_path.glob("*.revocations"))) >= 2, "the servers store the list", 20)
+    cluster.run("cluster", "stop", "server0", "server1", "host0")
+    for run_directory in cluster.directory.glob("*/run"):
+        shutil.rmtree(run_directory)
+    restore_etcd(cluster)
+    cluster.run("cluster", "start", "server0", "server1", check=False)
+    wait_for_promise(lambda: list_revoked_subjects(cluster) == subjects, "the key is revoked again", 20)
 
 
 def test_revocations_are_signed_again_with_a_new_certificate(start_cluster):
