@@ -22,4 +22,12 @@ The loss of both slots under a list of split blocks, without a change of the tab
 outdated or flipped. A read error must leave correct data and no flag. So must one corrupt copy of a structure that has two. Any other fault may flag the replica, refuse the disk or report damage. It takes 3 s.
 All three kinds of fault fail it on release 3.0.0. With the three rules it found one more gap: the loss of both slots of the remap table went unnoticed until a checkpoint had counted the move.
 
+**The extra round showed in the simulator.** In seed 119 with snapshots, a write waited over 2 s. A disk with a small journal took 300 ms per operation, so its checkpoints limited its rate, and the host excused the queue
+instead of ejecting it. That late ejection is an older open bug: with a burst forced in 4,000 seeds, 3 failed before this change and 1 after it. Other changes have since altered the seed's run, and the bug remains.
+
+| Tried, and dropped | Result |
+| --- | --- |
+| Hand out a small journal in finer steps | The seed still failed, since the rate stayed the same. |
+| Write up to 16 table pages durably, which saves a flush | It restores the former number of rounds. But the seed passed without it by then, and seed 1364 had a late ejection with it. |
+
 **Not shown.** The lead of a lost checkpoint in a merge gave no wrong data in three scripted attempts, although the mount accepted the old checkpoint. It is now flagged regardless.
