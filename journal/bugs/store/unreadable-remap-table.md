@@ -9,6 +9,6 @@
 **Fix.** An unreadable slot makes the mount wait. After the 30 s it rewrites both slots. The stored mark has the table's size too, so the loss of both slots flags the replicas from 50 to 500 ms after a guest's write.
 Until then, the moved block fails its checksum when it is read.
 
-**Cost.** A permanently unreadable slot delays a mount by 30 s. One optional field in the stored mark.
+**Cost.** A permanently unreadable slot delays a mount by 30 s. If both slots are also unwritable, no writable mount succeeds, since the hidden table could return. One optional field in the stored mark.
 
 **Test.** `MountEvidenceTest.RemapTableThatAMountCouldNotReadDoesNotReturn`, `MountEvidenceTest.OneBadSlotOfTheRemapTableDoesNotPreventAMount` and `MetadataFaultTest`.
