@@ -8,6 +8,6 @@
 
 **Fix.** A server whose reads have failed persistently refuses a record that makes it the only member. The host's own read errors are weaker evidence: it steers reads away after the first, and one bad sector looks the same.
 
-**Test.** `FailingSurvivorTest.FrozenReplicaIsNotEjectedForOneThatFailsEveryRead`.
+**Test.** `FailedLastCopyTest.FrozenReplicaIsNotEjectedForOneThatFailsEveryRead`.
 
 **Cost.** If the peer never returns, writes wait instead of reaching a disk that cannot read them.

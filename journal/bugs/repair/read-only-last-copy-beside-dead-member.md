@@ -10,4 +10,4 @@
 
 **Open.** A mirror that is already serving still waits for the ejection record, until its daemon restarts or the volume is attached again. Committing without the record needs the attach's gate on writes, which a serving mirror lacks. Without that gate, a disk that recovers would acknowledge writes under its old record.
 
-**Tests.** `FailingSurvivorTest`; `test_read_only_last_copy_of_an_attached_volume_is_rebuilt` is expected to fail.
+**Tests.** `FailedLastCopyTest`; `test_read_only_last_copy_of_an_attached_volume_is_rebuilt` is expected to fail.

@@ -7,4 +7,4 @@ from case_helpers import known_bug, run_disabled_test
            r"Value of: WaitForReplacement\(\) Actual: false Expected: true")
 def test_read_only_last_copy_of_an_attached_volume_is_rebuilt():
     run_disabled_test("mirror_test",
-                      "FailingSurvivorTest.DISABLED_ReadOnlyLastCopyOfAnAttachedVolumeIsRebuilt")
+                      "FailedLastCopyTest.DISABLED_ReadOnlyLastCopyOfAnAttachedVolumeIsRebuilt")
