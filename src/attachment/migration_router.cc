@@ -101,16 +101,41 @@ void MigrationRouter::ApplyPeerState(const pb::PeerState& state) {
   waiting_writers_.ApplyPeerState(state);
   if (const auto guest_id = resume_detector_.ApplyPeerState(state)) owner_.RevokeProcess(*guest_id);
   FailSupersededWrites();
-  const auto overwritten_ranges = DecodePeerRanges(state.overwritten_ranges());
-  for (WaitingWrite& write : waiting_writes_) {
-    for (auto [entry, end] = overwritten_ranges.equal_range(write.id); entry != end; ++entry)
-      write.remaining.Remove(entry->second);
-  }
+  ApplyOverwrittenRanges(state);
   if (state.has_guest_report()) guest_history_.ApplyPeerReport(state.guest_report());
   has_peer_vm_ = state.has_vm();
   peer_server_silence_ =
       loop_.GetTime() - DecodePeerAge(state.server_silence_microseconds(), loop_.GetTime());
   owner_.HandlePeerSize(state.size_bytes());
+}
+
+void MigrationRouter::ApplyOverwrittenRanges(const pb::PeerState& state) {
+  const auto overwritten_ranges = DecodePeerRanges(state.overwritten_ranges());
+  // The list is in the order of the ids, so a full one may lack ranges from its last id on.
+  const bool is_truncated = state.overwritten_ranges_size() >= kMaxPeerRangeCount;
+  for (WaitingWrite& write : std::exchange(waiting_writes_, {})) {
+    if (is_truncated && write.id >= state.overwritten_ranges(kMaxPeerRangeCount - 1).write_id()) {
+      FailUntrackedWrite(std::move(write.callback));
+      continue;
+    }
+    for (auto [entry, end] = overwritten_ranges.equal_range(write.id); entry != end; ++entry)
+      write.remaining.Remove(entry->second);
+    waiting_writes_.push_back(std::move(write));
+  }
+}
+
+void MigrationRouter::FailUntrackedWrite(StatusCallback callback) {
+  loop_.Post(scope_.Bind(std::bind_front(
+      std::move(callback),
+      absl::FailedPreconditionError(fmt::format(
+          "the hosts cannot order the write: an exchange lists at most {} ranges", kMaxPeerRangeCount)))));
+}
+
+bool MigrationRouter::IsBacklogged() const {
+  constexpr size_t kReservedWriteCount =
+      1024;  // A backlog still admits one request per connection and queue.
+  return local_device_ != nullptr ? local_device_->IsBacklogged()
+                                  : waiting_writes_.size() + kReservedWriteCount >= kMaxPeerRangeCount;
 }
 
 void MigrationRouter::SupersedeWaitingClients() {
@@ -220,6 +245,8 @@ void MigrationRouter::RouteWrite(ByteRange range, Buffer data, StatusCallback ca
     if (owner_exchange_time_) return SubmitRepeatableWrite(range, std::move(data), std::move(callback));
     return SubmitWrite(selected_client_, range, std::move(data), std::move(callback));
   }
+  if (!peer_host_.empty() && waiting_writes_.size() >= kMaxPeerRangeCount)
+    return FailUntrackedWrite(std::move(callback));
   if (waiting_writes_.empty()) peer_link_.Synchronize();
   waiting_writes_.push_back({selected_client_, loop_.GenerateRandom(), range, std::move(data),
                              std::move(callback), RangeSet(std::span(&range, 1)),
@@ -258,7 +285,9 @@ void MigrationRouter::ResetOwnerExchange() {
 
 void MigrationRouter::RequeueFinalWrites() {
   for (auto write = running_writes_.rbegin(); write != running_writes_.rend(); ++write) {
-    if (owner_.GetConnectionState(write->client) != ConnectionState::kFinal) continue;
+    if (owner_.GetConnectionState(write->client) != ConnectionState::kFinal ||
+        waiting_writes_.size() >= kMaxPeerRangeCount)
+      continue;
     WaitingWrite& held_write = waiting_writes_.emplace_front(std::exchange(*write, {}));
     held_write.id = loop_.GenerateRandom();
     // So it is unordered until an exchange has announced it.

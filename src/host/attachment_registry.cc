@@ -103,6 +103,7 @@ void AttachmentRegistry::WaitForFinalRequests() {
   while (true) {
     size_t volume_count = 0;
     VisitAllVolumes([&](VolumeId, ExportedVolume& volume) {
+      volume.CloseHalfClosedConnections();
       volume_count += volume.attachment().FlushFinalRequests() ? 1 : 0;
     });
     if (volume_count == 0) return;

@@ -76,6 +76,7 @@ void DeviceMapping::Unmap() {
 }
 
 void DeviceMapping::Revoke() {
+  if (!record_) return;
   directory_.RemoveLink(record_->volume_id);
   loop_.Post(scope_.Bind([this] {
     Unmap();

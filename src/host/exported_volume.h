@@ -23,6 +23,7 @@ class ExportedVolume final : private AttachmentHandler {
   pb::AttachmentStatus GetStatus() const;
   // Removes events that etcd now has from the state file.
   void EraseReportedEvents(const std::set<uint64_t>& event_ids) { state_file_->EraseEvents(event_ids); }
+  void CloseHalfClosedConnections() { sockets_.CloseHalfClosedConnections(); }
   void StoreClusterId() { state_file_->StoreClusterId(); }
 
  private:

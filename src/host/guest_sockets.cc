@@ -18,13 +18,13 @@
 namespace sidewinder {
 namespace {
 
-bool HasHungUp(int descriptor) {
-  pollfd entry{.fd = descriptor};
-  return poll(&entry, 1, 0) == 1 && (entry.revents & POLLHUP) != 0;
+bool HasHungUp(int descriptor, bool includes_half_close = false) {
+  pollfd entry{.fd = descriptor, .events = static_cast<int16_t>(includes_half_close ? POLLRDHUP : 0)};
+  return poll(&entry, 1, 0) == 1 && (entry.revents & (POLLHUP | POLLRDHUP)) != 0;
 }
 
-std::optional<std::string> ReadFinalInput(int descriptor) {
-  if (!HasHungUp(descriptor)) return std::nullopt;
+std::optional<std::string> ReadFinalInput(int descriptor, bool includes_half_close) {
+  if (!HasHungUp(descriptor, includes_half_close)) return std::nullopt;
   int byte_count = 0;
   ioctl(descriptor, FIONREAD, &byte_count);
   std::string input(byte_count, '\0');
@@ -55,6 +55,7 @@ GuestSockets::GuestSockets(UringEventLoop& loop, const GuestSocketConfig& config
       nbd_server_(loop, attachment.assignment().layout().name(), guest_device_),
       device_(loop, devices, attachment, *this) {
   nbd_server_.SetLossHandler([this](uint64_t guest_id) { clients_.RecordLostConnection(guest_id); });
+  nbd_server_.SetKernelDisconnectHandler([this] { device_.Revoke(); });
   nbd_server_.SetDiscardHandler(
       [this](const absl::Status& status) { attachment_.RecordDiscardedWrites(1, status.ToString()); });
 }
@@ -111,6 +112,7 @@ absl::Status GuestSockets::Listen() {
 
 void GuestSockets::Close() {
   device_.Unmap();
+  CloseHalfClosedConnections();
   CloseDroppedConnections();
   clients_.RetainConnections();
   // The next attachment knows nothing of this guest's migration. Once revoked, its proxy never starts it.
@@ -154,6 +156,12 @@ void GuestSockets::ReplaceSupersededDevice() {
 void GuestSockets::NotifyResize() {
   if (vhost_user_export_) vhost_user_export_->NotifyResize();
   if (IsListening()) device_.Update();
+}
+
+void GuestSockets::CloseHalfClosedConnections() {
+  is_reading_half_closed_sockets_ = true;
+  nbd_server_.CloseDroppedConnectionsWithUnreadInput();
+  is_reading_half_closed_sockets_ = false;
 }
 
 void GuestSockets::CloseDroppedConnections() {
@@ -268,8 +276,10 @@ void GuestSockets::StartNbdSession(FileDescriptor socket, uint64_t guest_id,
   const int descriptor = socket.get();
   nbd_server_.AddConnection(
       CreateSocketConnection(loop_, std::move(socket)),
-      [descriptor, registration = std::move(registration)] { return ReadFinalInput(descriptor); }, guest_id,
-      peer_kind);
+      [this, descriptor, registration = std::move(registration)] {
+        return ReadFinalInput(descriptor, is_reading_half_closed_sockets_);
+      },
+      guest_id, peer_kind);
 }
 
 std::filesystem::perms GuestSockets::GetPermissions() const {

@@ -54,6 +54,9 @@ class GuestSockets final : private DeviceMapping::Owner {
   // The same, but first closes the connections of clients that have hung up.
   bool HasGuest();
   bool HasFinalRequests();
+  // Precedes a detach or a stop. Submits the unread writes before NBD_CMD_DISC of clients that await the
+  // close.
+  void CloseHalfClosedConnections();
   size_t CountFinalWrites() const { return nbd_server_.CountFinalWrites(); }
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const;
   // Also counts a VM from before a detach, which may still reconnect.
@@ -118,6 +121,7 @@ class GuestSockets final : private DeviceMapping::Owner {
   std::unique_ptr<VhostUserExport> vhost_user_export_;
   uint64_t listen_sequence_ = 0;  // Assignment.sequence when the sockets were opened.
   size_t waiting_client_count_ = 0;
+  bool is_reading_half_closed_sockets_ = false;
   CallbackScope admission_scope_;
   DeviceMapping device_;  // Last, so that it ignores the destruction of its session.
 };

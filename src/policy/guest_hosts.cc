@@ -75,6 +75,16 @@ void RecordDeviceRequest(pb::VolumeRecord& volume, const std::string& host, bool
   if (maps_device && !MapsDevice(volume, host)) volume.add_device_hosts(host);
 }
 
+void ForgetDeviceRequestsAfterReturn(pb::VolumeRecord& volume, uint64_t sequence) {
+  auto& hosts = *volume.mutable_device_hosts();
+  const auto has_returned = [&](const std::string& host) {
+    const auto entry = FindGuestHost(volume.guest_hosts(), host);
+    return entry != volume.guest_hosts().end() &&
+           std::max(entry->min_client_sequence(), entry->return_sequence()) > sequence;
+  };
+  hosts.erase(std::remove_if(hosts.begin(), hosts.end(), has_returned), hosts.end());
+}
+
 void AddStandbyGuestHost(pb::VolumeRecord& volume, const std::string& host) {
   volume.clear_displaced_hosts();  // `host` may be one of them, with a mirror that still runs.
   AddGuestHost(volume, host, volume.assignment_sequence());
@@ -148,7 +158,6 @@ void AdoptGuestHosts(pb::VolumeRecord& volume, const pb::StoredGrant& grant) {
 
 void RaiseClientSequences(pb::VolumeRecord& volume, const std::string& host, const pb::Assignment& claim) {
   AddGuestHost(volume, host, 0);
-  if (claim.maps_device() && !MapsDevice(volume, host)) volume.add_device_hosts(host);
   GuestHost& entry = *FindGuestHost(*volume.mutable_guest_hosts(), host);
   const auto raise_sequence = [&](uint64_t stored, uint64_t claimed) {
     return std::max(stored, std::min(claimed, volume.assignment_sequence()));

@@ -36,6 +36,8 @@ void RaiseClientSequences(pb::VolumeRecord& volume, const std::string& host, con
 
 // True if `host` presents the volume as a kernel block device while it is attached.
 bool MapsDevice(const pb::VolumeRecord& volume, const std::string& host);
+// For a restore. Forgets the device requests of the hosts that have been attached again after `sequence`.
+void ForgetDeviceRequestsAfterReturn(pb::VolumeRecord& volume, uint64_t sequence);
 // Precedes AssignHost. A host that stays attached keeps its device.
 void RecordDeviceRequest(pb::VolumeRecord& volume, const std::string& host, bool maps_device);
 

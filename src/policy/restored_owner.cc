@@ -53,6 +53,17 @@ void AdoptClientSequences(pb::VolumeRecord& volume, const FoundVolume& found) {
   RetainGuestHosts(volume);
 }
 
+// `restored_sequence` is the volume's assignment sequence in the restored record.
+void AdoptDeviceHosts(pb::VolumeRecord& volume, const FoundVolume& found, uint64_t restored_sequence) {
+  ForgetDeviceRequestsAfterReturn(volume, restored_sequence);
+  for (const auto& [host, attachment] : found.attachments) {
+    if (!volume.is_repair() && (host == volume.owner_host() || host == volume.standby_host()) &&
+        !MapsDevice(volume, host) &&
+        (attachment.assignment().maps_device() || !attachment.device_node().empty()))
+      volume.add_device_hosts(host);
+  }
+}
+
 // Call before the generation and the assignments are adopted. Without a grant that lists the hosts, as in
 // plaintext, any host's guest may have written in a later generation.
 void AdoptGrantedGuestHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topology& topology) {
@@ -120,6 +131,7 @@ void RemoveUnprovenAttachments(const pb::VolumeRecord& volume, FoundVolume& foun
 
 bool AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topology& topology,
                 const std::set<std::string>& listed_hosts) {
+  const uint64_t restored_sequence = volume.assignment_sequence();
   AdoptGrantedGuestHosts(volume, found, topology);
   if (found.highest_generation > volume.generation()) {
     volume.set_generation(found.highest_generation);
@@ -137,6 +149,7 @@ bool AdoptHosts(pb::VolumeRecord& volume, const FoundVolume& found, const Topolo
   const bool is_abandoned = volume.recovery().is_owner_abandoned();
   if (is_abandoned || HasOwnerLeft(volume, found, holder.has_value(), listed_hosts)) ClearHosts(volume);
   AdoptClientSequences(volume, found);
+  AdoptDeviceHosts(volume, found, restored_sequence);
   // Ends a handover that was in progress, and lets the servers supersede the grant of a host that has left.
   if (volume.generation() != 0 || !volume.owner_host().empty())
     volume.set_assignment_sequence(std::max(volume.assignment_sequence(), grant.assignment_sequence()) + 1);

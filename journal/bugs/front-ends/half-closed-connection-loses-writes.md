@@ -8,6 +8,6 @@
 **Cause.** The session is paused at 8,192 requests. `HasHungUp` tests only `POLLHUP`, which a half-closed socket does not raise, so the daemon never reads
 `NBD_CMD_DISC` and cancels every request.
 
-**Fix.** Open; none has been tried.
+**Fix.** A detach or a stop first reads each half-closed connection to its end, as it does a closed one.
 
-**Test.** `test_detach_runs_the_unread_final_writes_of_a_half_closed_connection`, an expected failure.
+**Test.** `test_detach_runs_the_unread_final_writes_of_a_half_closed_connection`.

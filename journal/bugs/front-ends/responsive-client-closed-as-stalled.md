@@ -8,6 +8,6 @@ waited for its replies. Its requests failed.
 **Cause.** `Session::CompleteWithStatus` does not reset `last_progress_time_`. Timers run before flushes, so `CloseStalledSession` can see a reply that was
 just queued together with the time of the last input.
 
-**Fix.** Open; none has been tried.
+**Fix.** A reply without a payload starts the stall's time too.
 
-**Test.** `test_client_that_waits_for_the_servers_is_not_closed_as_stalled`, an expected failure.
+**Test.** `test_client_that_waits_for_the_servers_is_not_closed_as_stalled`.

@@ -8,6 +8,6 @@ separate blocks. After the handover, 616 of these acknowledged writes read as ze
 **Cause.** `AppendPeerRange` drops the entries beyond `kMaxPeerRangeCount`, so the standby learns only of the first 16,384 overwritten ranges. By the code,
 `BuildPeerState` truncates the held writes in the same way.
 
-**Fix.** Open; none has been tried.
+**Fix.** A full list of overwritten ranges fails each held write whose ranges it may lack, which also works beside a 3.0.0 owner. A standby stops reading near 16,384 held writes, and fails those of a closed connection beyond that. Such a write is counted if no client waits for it.
 
-**Test.** `test_final_discard_of_a_standby_spares_many_later_writes`, an expected failure.
+**Test.** `test_final_discard_of_a_standby_spares_many_later_writes`. `StandbyHoldsOnlyTheWritesThatItCanAnnounce` covers the second bound.

@@ -14,6 +14,20 @@ void NbdServer::CloseDroppedConnections() {
   RemoveFinishedSessions();
 }
 
+void NbdServer::CloseDroppedConnectionsWithUnreadInput() {
+  for (nbd::Session& session : sessions_) {
+    if (!session.has_disconnect_request()) session.CloseIfHungUp();
+  }
+  RemoveFinishedSessions();
+}
+
+void NbdServer::CloseEarlierDroppedConnections(const nbd::Session& session) {
+  for (nbd::Session& other : sessions_) {
+    if (other.connection_index() < session.connection_index() && !other.has_disconnect_request())
+      other.CloseIfHungUp();
+  }
+}
+
 void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
                               nbd::Session::FinalInputReader read_final_input, uint64_t process_id,
                               nbd::PeerKind peer_kind) {
@@ -24,7 +38,7 @@ void NbdServer::AddConnection(std::unique_ptr<Connection> connection,
   }
   nbd::Session::Owner& owner = *this;
   sessions_.emplace_back(owner, loop_, device_, export_name_, std::move(connection),
-                         std::move(read_final_input), process_id, peer_kind);
+                         std::move(read_final_input), process_id, peer_kind, next_connection_index_++);
 }
 
 void NbdServer::CloseConnections() {

@@ -37,6 +37,10 @@ class NbdServer final : private nbd::Session::Owner {
     handle_discard_ = std::move(handler);
   }
 
+  void SetKernelDisconnectHandler(Task handler) { handle_kernel_disconnect_ = std::move(handler); }
+
+  // Like CloseDroppedConnections, but only for those whose NBD_CMD_DISC has not been read.
+  void CloseDroppedConnectionsWithUnreadInput();
   // Closes the connections that have hung up. Discards their unsubmitted writes, unless NBD_CMD_DISC follows.
   void CloseDroppedConnections();
 
@@ -64,6 +68,8 @@ class NbdServer final : private nbd::Session::Owner {
   bool RequestMemory(const nbd::Session& session, uint64_t byte_count) override;
   bool CanStartBlockStatus(const nbd::Session& session) const override;
   void HandleLoss(const nbd::Session& session) override { handle_loss_(session.process_id()); }
+  void HandleKernelDisconnect() override { handle_kernel_disconnect_(); }
+  void CloseEarlierDroppedConnections(const nbd::Session& session) override;
   void HandleDiscardedWrite(const absl::Status& status) override { handle_discard_(status); }
   void HandleRelease() override;
   void HandleWait() override { has_waiting_session_ = true; }
@@ -80,6 +86,8 @@ class NbdServer final : private nbd::Session::Owner {
   Timer stall_timer_{loop_};
   std::function<void(uint64_t)> handle_loss_ = [](uint64_t) {};
   std::function<void(const absl::Status&)> handle_discard_ = [](const absl::Status&) {};
+  Task handle_kernel_disconnect_ = [] {};
+  uint64_t next_connection_index_ = 0;
   bool has_waiting_session_ = false;
   bool is_resume_posted_ = false;
   CallbackScope scope_;

@@ -2,12 +2,15 @@
 
 import time
 
+import pytest
+
 from case_helpers import check_promise, known_bug
 from harness import host_guest
 
 
-@known_bug("the daemon reconnects a mounted device", "fsync succeeded for a lost file")
-def test_fsync_fails_after_another_program_disconnects_a_mounted_device(monkeypatch):
+@pytest.mark.parametrize("is_daemon_down", [False, pytest.param(True, marks=known_bug(
+    "the next daemon reconnects a mounted device", "fsync succeeded for a lost file"))])
+def test_fsync_fails_after_another_program_disconnects_a_mounted_device(monkeypatch, is_daemon_down):
     monkeypatch.setattr(host_guest, "PROGRAMS", (*host_guest.PROGRAMS, "/usr/bin/qemu-nbd"))
     with host_guest.HostGuest("linux-image-cloud-amd64") as guest:
         guest.run("insmod /nbd.ko")
@@ -15,7 +18,12 @@ def test_fsync_fails_after_another_program_disconnects_a_mounted_device(monkeypa
         guest.run_sidewinder("volume", "create", "vol0", "--size", "64M")
         node = guest.run(f"readlink {guest.attach_device('vol0')}").strip()
         guest.run(f"/usr/bin/mke2fs -q -t ext4 {node} && mkdir -p /mnt && mount -t ext4 {node} /mnt && sync")
-        guest.run(f"echo content >/mnt/file && /usr/bin/qemu-nbd -d {node}")
+        guest.run("echo content >/mnt/file")
+        if is_daemon_down:
+            guest.run_sidewinder("cluster", "kill", "host0")
+        guest.run(f"/usr/bin/qemu-nbd -d {node}")
+        if is_daemon_down:
+            guest.run_sidewinder("cluster", "start", "host0")
         time.sleep(2)  # Allows for a reconnect, which must not happen.
         sync_output = guest.run("/usr/bin/dd if=/dev/null of=/mnt/file conv=notrunc,fsync && echo synced; :")
         stored_text = guest.run("/usr/bin/dd if=/mnt/file iflag=direct status=none; echo")

@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from case_helpers import MIB, check_promise, known_bug
+from case_helpers import MIB, check_promise
 from scripted_clients import RawNbdClient
 
 
@@ -15,8 +15,6 @@ def write_and_wait(attachment, offset, write_count, length):
             client.receive_reply()
 
 
-@known_bug("an unflushed reply makes the wait for the servers count as the client's stall",
-           "a responsive client was closed as stalled", is_race=True)
 def test_client_that_waits_for_the_servers_is_not_closed_as_stalled(cluster, attachment):
     servers = cluster.get_node_names("server")
     with ThreadPoolExecutor(18) as executor:

@@ -43,8 +43,7 @@ def restore_etcd(guest):
 
 
 @pytest.mark.isolated
-@known_bug("the recovery only adds to device_hosts, and only the hosts that answer",
-           "the detach has removed a mounted device", "a write through the socket fails")
+@known_bug("only a host that answers the verification gets back into device_hosts", "device_path is empty")
 def test_restore_keeps_later_changes_of_block_devices(monkeypatch):
     monkeypatch.setattr(host_guest, "PROGRAMS", (*host_guest.PROGRAMS, "/usr/bin/etcdctl"))
     with host_guest.HostGuest() as guest:
@@ -68,6 +67,8 @@ def test_restore_keeps_later_changes_of_block_devices(monkeypatch):
         guest.run_sidewinder("cluster", "resume", "host0")
         guest.run_sidewinder("status", "--wait", "--timeout", "120s")
         is_written = guest.run(f"if {write_command}; then echo written; fi").endswith("written\n")
+        device_path = guest.run_json("volume", "show", "mounted")["attachment"]["device_path"]
         is_detached = try_sidewinder(guest, "volume", "detach", "mounted")
         check_promises((not is_detached, "the detach has removed a mounted device"),
-                       (is_written, "a write through the socket fails"))
+                       (is_written, "a write through the socket fails"),
+                       (device_path == path, "device_path is empty"))

@@ -27,8 +27,6 @@ def wait_for_final_writes(cluster):
     wait_until(lambda: not has_client(), "the writes of the closed connections have ended")
 
 
-@known_bug("an exchange reports at most 16,384 overwritten ranges", r"lost_count=(?P<lost_count>\d+)",
-           lost_count=(1, 616))
 def test_final_discard_of_a_standby_spares_many_later_writes(cluster):
     offsets = range(0, 17000 * 2 * BLOCK_SIZE, 2 * BLOCK_SIZE)
     batch_size = 1000
@@ -51,8 +49,6 @@ def test_final_discard_of_a_standby_spares_many_later_writes(cluster):
     check_promise(lost_count == 0, f"lost_count={lost_count}")
 
 
-@known_bug("the daemon does not see the close of a paused connection", "the old write replaced the new one",
-           is_race=True)
 def test_unread_final_write_precedes_the_write_of_a_later_connection(cluster, attachment):
     cluster.run("volume", "limit", "vol0", "--bandwidth", "1M")
     with RawNbdClient(attachment) as first_client, RawNbdClient(attachment) as second_client:
@@ -70,7 +66,6 @@ def test_unread_final_write_precedes_the_write_of_a_later_connection(cluster, at
         check_promise(client.read_data() == NEW_DATA, "the old write replaced the new one")
 
 
-@known_bug("a paused connection that is half closed is not read to its end", "the detach dropped writes")
 def test_detach_runs_the_unread_final_writes_of_a_half_closed_connection(cluster, attachment):
     write_count, data = 8300, b"new".ljust(512)  # A connection holds 8,192 requests.
     cluster.run("volume", "limit", "vol0", "--iops", 10)

@@ -391,6 +391,16 @@ TEST_F(MigrationRouterTest, FinalWriteIsDiscardedIfItsPeerLeavesUninformed) {
   EXPECT_EQ(discard_count, 1);
 }
 
+TEST_F(MigrationRouterTest, StandbyHoldsOnlyTheWritesThatItCanAnnounce) {
+  HandOver(peer);
+  int failure_count = 0;
+  for (int index = 0; index < kMaxPeerRangeCount + 10; ++index)
+    router.WriteZeroes({0, 512}, [&](const absl::Status& status) { failure_count += !status.ok(); });
+  EXPECT_TRUE(router.IsBacklogged());
+  scheduler.RunFor(1ms);
+  EXPECT_EQ(failure_count, 10);
+}
+
 TEST_F(MigrationRouterTest, FinalWriteIsDiscardedIfThePeersLogHasOverflowed) {
   HandOver(peer);
   is_partitioned = true;
