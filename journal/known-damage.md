@@ -11,7 +11,8 @@ since it could not tell new damage from that sector.
 `replica/damage_tracker.h` keeps, for each head and snapshot, the ranges that are damaged and those that are unverified.
 
 - A damaged read makes its range unverified in the replica's other layers, and in those of the replicas that it was cloned from. A seal, a fill and a clone inherit the ranges of their parent.
-- The server reads the unverified ranges itself, within the background limit, so the result is exact for each snapshot. It reads a range with a read error again after 60 s.
+- The server reads the unverified ranges itself, within the background limit, so the result is exact for each snapshot. It reads a range with a read error again after 1 s, and backs off to 60 s.
+- A layer keeps at most 2,048 ranges of each kind, and a replica 32,768. Further damage is widened and stays unverified. The first version had no limit, and a host could stall a disk with scattered poison.
 - The replica's metadata stores a cover of at most 24 ranges, which a mount treats as unverified.
 - The report has one digest for each damaged head and snapshot. Equal digests mean that no replica can repair the other, so shared damage blocks no stop and no move.
 

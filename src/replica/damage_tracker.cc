@@ -10,11 +10,20 @@
 namespace sidewinder {
 namespace {
 
-// A pass takes time in proportion to all known damage, and a failing disk reports more with each read.
+// A pass takes time in proportion to the ranges of the changed replicas, and a failing disk or a host can add
+// more with each request.
 constexpr Duration kMinDamagePassInterval = 10ms;
+constexpr Duration kDamagePassPausePerRange = 10us;
 constexpr Duration kMaxDamagePassInterval = 1s;
-// A bad sector can stall a disk for seconds.
-constexpr Duration kReadErrorRetryInterval = 60s;
+// Of each kind, for one layer and for all layers of a replica. Further damage is widened, and stays
+// unverified.
+constexpr size_t kMaxLayerRangeCount = 2048;
+constexpr size_t kMaxReplicaRangeCount = 32768;
+// A bad sector can stall a disk for seconds, so the retries back off.
+constexpr Duration kMinReadErrorRetryDelay = 1s;
+constexpr Duration kMaxReadErrorRetryDelay = 60s;
+// For this long, a new read error does not count as the damage of a peer that has copied it.
+constexpr Duration kReadErrorProbation = 10s;
 constexpr uint64_t kMaxVerifiedLength = 256 * kKiB;
 constexpr int kMaxReportedSnapshotCount = 1024;  // etcd stores the report.
 constexpr uint64_t kAllocationQueryLength = kGiB;
@@ -88,7 +97,7 @@ void DamageTracker::AddStoreSuspects() {
   auto previous_suspects = std::exchange(store_suspects_, ListStoreSuspects());
   for (auto [key, ranges] : store_suspects_) {
     ranges.Remove(previous_suspects[key]);
-    for (const ByteRange range : ranges.GetRuns()) SuspectRelatedLayers(key.replica_id, range);
+    SuspectRelatedLayers(key.replica_id, std::move(ranges));
   }
 }
 
@@ -140,11 +149,18 @@ bool DamageTracker::RecordRead(SnapshotKey key, ByteRange range, const absl::Sta
     layer.damaged_ranges.Add(run);
     if (MayDamageBeTemporary(status)) layer.temporary_ranges.Add(run);
   }
-  if (MayDamageBeTemporary(status) && !retry_time_) retry_time_ = loop_.GetTime() + kReadErrorRetryInterval;
-  for (const ByteRange run : new_ranges.GetRuns()) SuspectRelatedLayers(key.replica_id, run);
+  const bool has_changed = known_ranges != damaged_ranges;
+  if (MayDamageBeTemporary(status)) {
+    if (has_changed) {
+      layer.probation_end_time = loop_.GetTime() + kReadErrorProbation;
+      retry_delay_ = kMinReadErrorRetryDelay;
+    }
+    retry_time_ = std::min(retry_time_, loop_.GetTime() + retry_delay_);
+  }
+  SuspectRelatedLayers(key.replica_id, std::move(new_ranges));
   changed_replica_ids_.insert(key.replica_id);
   ScheduleAdvance();
-  return known_ranges != damaged_ranges;
+  return has_changed;
 }
 
 bool DamageTracker::ClearRange(SnapshotKey key, ByteRange range) {
@@ -170,35 +186,62 @@ void DamageTracker::AddUnverifiedRange(SnapshotKey key, ByteRange range) {
 }
 
 // A clone's owner cannot reach another copy of its source, but the source's owner repairs the shared sectors.
-void DamageTracker::SuspectRelatedLayers(ReplicaId replica_id, ByteRange range) {
-  for (size_t depth = 0; depth < SnapshotStore::kMaxAncestorCount; ++depth) {
+void DamageTracker::SuspectRelatedLayers(ReplicaId replica_id, RangeSet ranges) {
+  const std::vector<ByteRange> runs = WidenRanges(std::move(ranges), kMaxStoredRangeCount);
+  for (size_t depth = 0; depth < SnapshotStore::kMaxAncestorCount && !runs.empty(); ++depth) {
     const absl::StatusOr<LocalReplica*> replica = replicas_.FindReplica(replica_id);
     if (!replica.ok()) return;
-    AddUnverifiedRange({replica_id}, range);
-    for (const SnapshotInfo& info : snapshots_.ListSnapshots(replica_id))
-      AddUnverifiedRange({replica_id, info.label.snapshot_id}, range);
+    for (const ByteRange run : runs) AddUnverifiedRange({replica_id}, run);
+    for (const SnapshotInfo& info : snapshots_.ListSnapshots(replica_id)) {
+      for (const ByteRange run : runs) AddUnverifiedRange({replica_id, info.label.snapshot_id}, run);
+    }
     replica_id = (*replica)->metadata().origin().parent_replica_id();
   }
 }
 
 void DamageTracker::ScheduleAdvance() {
   if (std::exchange(is_advance_due_, true)) return;
-  timer_.Start(std::max<Duration>(last_advance_time_ + kMinDamagePassInterval - loop_.GetTime(), 0s),
-               [this] { Advance(); });
+  timer_.Start(std::max<Duration>(next_advance_time_ - loop_.GetTime(), 0s), [this] { Advance(); });
 }
 
 void DamageTracker::Advance() {
   is_advance_due_ = false;
-  last_advance_time_ = loop_.GetTime();
+  next_advance_time_ = loop_.GetTime() + kMinDamagePassInterval;
   RemoveObsoleteLayers();
-  if (retry_time_ && last_advance_time_ >= *retry_time_) {
-    retry_time_.reset();
+  if (loop_.GetTime() >= retry_time_) {
+    retry_time_ = MonotonicTime::max();
+    retry_delay_ = std::min(2 * retry_delay_, kMaxReadErrorRetryDelay);
     for (auto& [key, layer] : layers_) AddRanges(layer.unverified_ranges, layer.temporary_ranges);
   }
-  for (const ReplicaId replica_id : std::exchange(changed_replica_ids_, {})) StoreCover(replica_id);
+  for (const ReplicaId replica_id : std::exchange(changed_replica_ids_, {})) {
+    next_advance_time_ += kDamagePassPausePerRange * LimitRanges(replica_id);
+    StoreCover(replica_id);
+  }
   StartVerification();
   if (!is_advance_due_ && !(layers_.empty() && changed_replica_ids_.empty()))
     timer_.Start(kMaxDamagePassInterval, [this] { Advance(); });
+}
+
+int DamageTracker::LimitRanges(ReplicaId replica_id) {
+  const auto first = layers_.lower_bound({replica_id});
+  const auto end = layers_.upper_bound({replica_id, UINT64_MAX});
+  const size_t layer_count = std::max<size_t>(std::distance(first, end), 1);
+  const size_t max_count = std::min(kMaxLayerRangeCount, kMaxReplicaRangeCount / layer_count);
+  size_t range_count = 0;
+  for (auto entry = first; entry != end; ++entry) {
+    LayerDamage& layer = entry->second;
+    const std::vector<ByteRange> runs = layer.damaged_ranges.GetRuns();
+    layer.is_full = runs.size() >= max_count;
+    for (const ByteRange run : std::span(runs).subspan(std::min(runs.size(), max_count))) {
+      layer.damaged_ranges.Remove(run);
+      layer.temporary_ranges.Remove(run);
+      layer.unverified_ranges.Add(run);
+    }
+    const std::vector<ByteRange> unverified_runs = WidenRanges(layer.unverified_ranges, max_count);
+    layer.unverified_ranges = RangeSet(unverified_runs);
+    range_count += runs.size() + unverified_runs.size();
+  }
+  return static_cast<int>(range_count);
 }
 
 void DamageTracker::RemoveObsoleteLayers() {
@@ -253,7 +296,9 @@ void DamageTracker::StartVerification() {
   for (size_t count = 0; count < layers_.size() && !is_verifying_; ++count, ++entry) {
     if (entry == layers_.end()) entry = layers_.begin();
     auto& [key, layer] = *entry;
-    if (layer.unverified_ranges.IsEmpty() || FindLayerState(key) != SnapshotState::kConfirmed) continue;
+    if (layer.unverified_ranges.IsEmpty() || layer.is_full ||
+        FindLayerState(key) != SnapshotState::kConfirmed)
+      continue;
     const std::optional<ByteRange> range = SelectUnverifiedRange(key, layer);
     if (!range) continue;
     is_verifying_ = true;
@@ -268,6 +313,7 @@ void DamageTracker::ReadLayer(SnapshotKey key, ByteRange range) {
     is_verifying_ = false;
     if (RecordRead(key, range, data.status()) && key.snapshot_id == 0) head_handler_(key.replica_id, range);
     pacer_.ReleaseBudget(range.length);
+    if (data.ok() || !GetDamagedRanges(data.status()).empty()) StartVerification();
   });
   if (key.snapshot_id != 0)
     return snapshots_.ReadSnapshot(key, range, TrafficClass::kBackground, std::move(finish));
@@ -296,7 +342,9 @@ void DamageTracker::AddToReport(pb::DiskReport& report) const {
     if ((layer.damaged_ranges.IsEmpty() && ranges.IsEmpty()) ||
         FindLayerState(key) != SnapshotState::kConfirmed)
       continue;
-    const uint64_t digest = HashRanges(layer.damaged_ranges, ranges.IsEmpty() ? 0 : key.replica_id);
+    const bool is_settled =
+        ranges.IsEmpty() && (layer.temporary_ranges.IsEmpty() || loop_.GetTime() >= layer.probation_end_time);
+    const uint64_t digest = HashRanges(layer.damaged_ranges, is_settled ? 0 : key.replica_id);
     pb::DamageSummary& summary = summaries[key.replica_id];
     summary.set_replica_id(key.replica_id);
     if (key.snapshot_id == 0) {

@@ -53,6 +53,8 @@ class DamageTracker {
     RangeSet damaged_ranges;
     RangeSet temporary_ranges;  // The part of those that a read error causes.
     RangeSet unverified_ranges;
+    MonotonicTime probation_end_time;  // Of the last new read error.
+    bool is_full = false;              // Verification waits until repairs have reduced `damaged_ranges`.
   };
 
   static SnapshotKey GetRequestKey(ReplicaId replica_id, const FrameHeader& request) {
@@ -67,12 +69,14 @@ class DamageTracker {
   bool RecordRead(SnapshotKey key, ByteRange range, const absl::Status& status);
   bool ClearRange(SnapshotKey key, ByteRange range);
   void AddUnverifiedRange(SnapshotKey key, ByteRange range);
-  // Adds `range` to every layer of the replica, and of those that it was cloned from.
-  void SuspectRelatedLayers(ReplicaId replica_id, ByteRange range);
+  // Adds `ranges` to every layer of the replica, and of those that it was cloned from.
+  void SuspectRelatedLayers(ReplicaId replica_id, RangeSet ranges);
 
   void ScheduleAdvance();
   void Advance();
   void RemoveObsoleteLayers();
+  // Returns the number of ranges that the replica had.
+  int LimitRanges(ReplicaId replica_id);
   void StoreCover(ReplicaId replica_id);
   // Drops the unverified holes before the returned range.
   std::optional<ByteRange> SelectUnverifiedRange(SnapshotKey key, LayerDamage& layer);
@@ -92,8 +96,9 @@ class DamageTracker {
   SnapshotKey last_verified_key_;
   bool is_verifying_ = false;
   bool is_advance_due_ = false;
-  MonotonicTime last_advance_time_;
-  std::optional<MonotonicTime> retry_time_;  // Of the temporary ranges.
+  MonotonicTime next_advance_time_;
+  Duration retry_delay_ = 1s;
+  MonotonicTime retry_time_ = MonotonicTime::max();  // Of the temporary ranges.
   Timer timer_{loop_};
   CallbackScope scope_;
 };

@@ -99,6 +99,20 @@ TEST_F(SnapshotFrameTest, OnlyControllerChangesCompleteCopy) {
   EXPECT_EQ(ReadSnapshotByte(*client_, 7), -1);
 }
 
+TEST_F(SnapshotFrameTest, DamageBeyondTheTrackedRangesIsReportedUntilItIsOverwritten) {
+  constexpr uint64_t kDamagedSectorCount = 3000;
+  const auto write_sectors = [&](uint64_t first_index, uint64_t end_index, uint8_t flags) {
+    for (uint64_t index = first_index; index < end_index; ++index)
+      ExpectSuccess(MakeRangeRequest(FrameType::kWriteZeroes, {2 * index * kSectorSize, kSectorSize}, flags));
+    server_.scheduler.RunFor(10s);
+  };
+  write_sectors(0, kDamagedSectorCount, kChecksumFlag);
+  write_sectors(0, kDamagedSectorCount - 1, 0);
+  EXPECT_EQ(server_.service().GetReport().damage_summaries_size(), 1);
+  write_sectors(kDamagedSectorCount - 1, kDamagedSectorCount, 0);
+  EXPECT_EQ(server_.service().GetReport().damage_summaries_size(), 0);
+}
+
 TEST_F(SnapshotFrameTest, CopyWhoseDeletionMayStillTakeEffectIsNotComplete) {
   CreateSnapshot(7);
   server_.fault_disk().SetFault(FailFault{});
