@@ -46,9 +46,11 @@ ReplicaAssessment AssessReplica(const pb::VolumeRecord& volume, const pb::Replic
                         replica.condition != ReplicaCondition::kMissing &&
                         replica.condition != ReplicaCondition::kLost && !replica.report->is_missing();
   const bool has_owner_decided = status != nullptr && status->state() != Attachment::OPENING;
-  const bool is_denied = replica.report->is_excluded() ||
-                         (has_owner_decided ? replica.report->state() != Attachment::Replica::IN_SYNC
-                                            : IsStaleBeforeRestore(volume, location.replica_id()));
+  const bool is_denied =
+      replica.report->is_excluded() ||
+      (has_owner_decided ? replica.report->state() != Attachment::Replica::IN_SYNC
+                         : IsStaleBeforeRestore(volume, location.replica_id()) ||
+                               ContainsId(volume.incomplete_replica_ids(), location.replica_id()));
   if (replica.report->state() == Attachment::Replica::RESYNCING) {
     replica.state = Replica::RESYNCING;
   } else if (has_data && !is_denied && IsInSync(volume.membership(), location.replica_id())) {

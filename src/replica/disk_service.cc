@@ -111,7 +111,7 @@ class DiskServiceImpl final : public DiskService {
       entry.set_min_generation(replica->min_generation().value_or(0));
       entry.set_is_unconfirmed(!replica->min_generation());
       entry.set_open(replica->IsOpen());
-      entry.set_is_clone(metadata.has_origin());
+      entry.set_is_clone(metadata.has_origin() || metadata.copy_source_replica_id() != 0);
       *entry.mutable_snapshots() = mounted_->replica_table.snapshots().ListCopies(replica_id).copies();
       for (const WriteMark mark : mounted_->store->GetMountHistory()) {
         *entry.add_mount_history() = EncodeMark(mark);

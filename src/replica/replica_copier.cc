@@ -11,6 +11,8 @@ namespace {
 
 // Bounds the time and memory that one listing of allocated ranges takes.
 constexpr uint64_t kListingWindowSize = 4 * kGiB;
+constexpr Duration kCopyRetryDelay = 1s;
+constexpr Duration kCopyRetryTimeout = 10s;
 
 Frame MakeRequest(FrameType type, ByteRange range, Buffer payload = {}) {
   return {{.type = type, .flags = kBackgroundFlag, .offset = range.offset, .length = range.length},
@@ -58,13 +60,24 @@ void ReplicaCopier::ListNextRanges(Copy& copy) const {
   }
 }
 
-bool ReplicaCopier::SplitAtDamage(Copy& copy, ByteRange range, const absl::Status& error) {
+bool ReplicaCopier::SplitAtDamage(Copy& copy, ByteRange range, const absl::Status& error) const {
   copy.damaged_ranges = GetDamagedRanges(error);
   if (copy.damaged_ranges.empty()) return false;
   RangeSet readable_ranges({&range, 1});
   readable_ranges.Remove(RangeSet(copy.damaged_ranges));
   std::ranges::copy(readable_ranges.GetRuns(), std::front_inserter(copy.remaining_ranges));
+  if (MayDamageBeTemporary(error) && (!copy.retry_deadline || loop_.GetTime() < *copy.retry_deadline)) {
+    for (const ByteRange run : std::exchange(copy.damaged_ranges, {})) copy.failed_ranges.Add(run);
+  }
   return true;
+}
+
+void ReplicaCopier::RetryFailedRanges(Copy& copy) {
+  if (!copy.retry_deadline) copy.retry_deadline = loop_.GetTime() + kCopyRetryTimeout;
+  std::ranges::copy(std::exchange(copy.failed_ranges, {}).GetRuns(),
+                    std::back_inserter(copy.remaining_ranges));
+  if (!copy.retry_timer) copy.retry_timer = std::make_unique<Timer>(loop_);
+  copy.retry_timer->Start(kCopyRetryDelay, [this, &copy] { CopyNextRange(copy); });
 }
 
 void ReplicaCopier::CopyNextRange(Copy& copy) {
@@ -77,6 +90,7 @@ void ReplicaCopier::CopyNextRange(Copy& copy) {
     return disk_.scheduler.SubmitRequest(copy.stream_key, std::move(request));
   }
   ListNextRanges(copy);
+  if (copy.remaining_ranges.empty() && !copy.failed_ranges.IsEmpty()) return RetryFailedRanges(copy);
   if (copy.remaining_ranges.empty()) {
     return (*target)->SetCopySource(copy.source_id,
                                     std::bind_front(&ReplicaCopier::FinishCopy, this, std::ref(copy)));

@@ -23,8 +23,11 @@ class ReplicaCopier {
     ReplicaId target_id;
     StatusCallback callback;
     uint64_t listed_size = 0;
-    std::deque<ByteRange> remaining_ranges;  // Allocated, below `listed_size` and not yet copied.
-    std::vector<ByteRange> damaged_ranges;   // Not yet stored as unreadable.
+    std::deque<ByteRange> remaining_ranges;       // Allocated, below `listed_size` and not yet copied.
+    std::vector<ByteRange> damaged_ranges;        // Not yet stored as unreadable.
+    RangeSet failed_ranges;                       // They had a read error, and are read again after the rest.
+    std::optional<MonotonicTime> retry_deadline;  // After it, a read error counts as damage.
+    std::unique_ptr<Timer> retry_timer;
     FairQueue::StreamKey stream_key = 0;
   };
 
@@ -33,7 +36,8 @@ class ReplicaCopier {
   // Leaves `remaining_ranges` empty only at the end of the source.
   void ListNextRanges(Copy& copy) const;
   // Returns false if `error`, the result of reading `range`, is not damage.
-  static bool SplitAtDamage(Copy& copy, ByteRange range, const absl::Status& error);
+  bool SplitAtDamage(Copy& copy, ByteRange range, const absl::Status& error) const;
+  void RetryFailedRanges(Copy& copy);
   void CopyNextRange(Copy& copy);
   void StartRequest(Copy& copy, Frame request, const FairQueue::StartedRequest& started);
   void FinishCopy(Copy& copy, absl::Status status);

@@ -151,6 +151,14 @@ absl::Status CheckSalvageSourceUnchanged(const ControllerContext& context,
       fmt::format("the replicas of volume {} changed during the copy; repeat the command", request.name()));
 }
 
+bool MayHaveUnreadableSectors(const ControllerContext& context, const pb::ReplicaLocation& replica) {
+  const absl::StatusOr<pb::ServerReport> report = context.nodes.GetServerReport(replica.server(), {});
+  const pb::DiskReport* disk = report.ok() ? FindDiskById(*report, replica.disk_id()) : nullptr;
+  return disk == nullptr || !disk->tracks_damage() ||
+         std::ranges::count(disk->damage_summaries(), replica.replica_id(), &pb::DamageSummary::replica_id) >
+             0;
+}
+
 // The new volume starts with one replica, on the disk of the source. The leader adds the others.
 absl::StatusOr<pb::VolumeRecord> CopyStaleReplica(const ControllerContext& context,
                                                   const admin::SalvageVolumeRequest& request,
@@ -294,6 +302,11 @@ absl::StatusOr<admin::SalvageVolumeReply> SalvageVolume(const ControllerContext&
     if (!request.allow_data_loss())
       return absl::FailedPreconditionError(reply.warning() + "; use --allow-data-loss to proceed");
     SW_ASSIGN_OR_RETURN(volume, CopyStaleReplica(context, request, source));
+  }
+  if (MayHaveUnreadableSectors(context, volume->layout().replicas(0))) {
+    *reply.mutable_warning() +=
+        fmt::format("; {0} may have unreadable sectors, so keep {1} until `volume scrub {0}` has listed them",
+                    request.new_name(), request.name());
   }
   *reply.mutable_volume() = DescribeUpdatedVolume(context, *volume);
   return reply;

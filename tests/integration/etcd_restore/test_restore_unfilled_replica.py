@@ -1,12 +1,10 @@
 """A replica that no host has filled stays stale across a restore of etcd."""
 
-from case_helpers import check_promise, known_bug
+from case_helpers import check_promise
 from harness import wait_until
 from restore_helpers import OLD_DATA, create_written_volume, wait_for_recovery
 
 
-@known_bug("only an owner's record shows a replica as stale after a restore",
-           "the empty replica on server2 is in_sync")
 def test_unfilled_replica_of_a_clone_stays_stale(start_cluster):
     cluster = start_cluster(disks_per_server=1)
     create_written_volume(cluster, OLD_DATA)

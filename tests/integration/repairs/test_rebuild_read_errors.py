@@ -4,13 +4,11 @@ from threading import Timer
 
 import nbd
 
-from case_helpers import MIB, check_promise, known_bug
+from case_helpers import MIB, check_promise
 from control_helpers import list_events
 from harness import connect_nbd, wait_until
 
 
-@known_bug("the new replica keeps the sectors as unreadable, and counts as reliable",
-           "ok-to-stop has accepted the only server that can read the data")
 def test_stop_after_a_rebuild_with_transient_read_errors_keeps_the_data(start_cluster):
     cluster = start_cluster(disks_per_server=1, disk_size="4G")
     cluster.create_volume("vol0", "16M", ("server0", "server1"))

@@ -4,12 +4,10 @@ from threading import Timer
 
 import nbd
 
-from case_helpers import MIB, check_promise, known_bug
+from case_helpers import MIB, check_promise
 from harness import connect_nbd, wait_until
 
 
-@known_bug("the salvage stores each read error as an unreadable sector",
-           "the salvaged volume cannot read data that its source had")
 def test_salvage_outlasts_a_transient_read_error(start_cluster):
     cluster = start_cluster(disks_per_server=1, disk_size="4G")
     cluster.create_volume("vol0", "16M", ("server0", "server1"))
