@@ -16,6 +16,7 @@ namespace sidewinder {
 namespace {
 
 constexpr int kMaxClosedRequestCount = 32;
+constexpr int kMaxClosedSnapshotCount = 256;
 
 int CountSnapshotIds(const pb::VolumeRecord& volume) {
   return volume.catalog().snapshots_size() + volume.layout().deleted_snapshot_ids_size();
@@ -54,6 +55,11 @@ void AddSnapshotTombstone(pb::VolumeRecord& volume, SnapshotId snapshot_id, uint
   volume.mutable_layout()->add_deleted_snapshot_ids(snapshot_id);
   volume.mutable_catalog()->clear_listings();
   RaiseLayoutRevision(volume, unix_milliseconds);
+}
+
+void AddClosedId(IdList& closed_ids, uint64_t id, int max_count) {
+  SetIdPresent(closed_ids, id, true);
+  if (closed_ids.size() > max_count) closed_ids.erase(closed_ids.begin());
 }
 
 void SetCutFields(const pb::VolumeRecord& volume, const pb::SnapshotDescription& cut,
@@ -323,17 +329,18 @@ void RemoveSnapshotsIf(pb::VolumeRecord& volume, absl::FunctionRef<bool(const pb
                        uint64_t unix_milliseconds) {
   if (!volume.has_catalog()) return;
   pb::SnapshotCatalog& catalog = *volume.mutable_catalog();
-  IdList& closed_ids = *catalog.mutable_closed_request_ids();
   for (const pb::SnapshotRecord& snapshot : volume.catalog().snapshots()) {
     if (!matches(snapshot)) continue;
     AddSnapshotTombstone(volume, snapshot.snapshot_id(), unix_milliseconds);
     catalog.set_closed_until_unix_milliseconds(
         std::max(catalog.closed_until_unix_milliseconds(),
                  std::min(snapshot.created_unix_milliseconds(), unix_milliseconds)));
-    if (snapshot.is_adopted() && AwaitsSnapshotAdoption(volume))
-      continue;  // Another cut may be the valid one.
-    SetIdPresent(closed_ids, snapshot.request_id(), true);
-    if (closed_ids.size() > kMaxClosedRequestCount) closed_ids.erase(closed_ids.begin());
+    if (AwaitsSnapshotAdoption(volume) && !IsSnapshotPending(snapshot)) {
+      // The tombstone does not wait for an unlisted replica outside the layout.
+      AddClosedId(*catalog.mutable_closed_snapshot_ids(), snapshot.snapshot_id(), kMaxClosedSnapshotCount);
+      if (snapshot.is_adopted()) continue;  // Another cut may be the valid one.
+    }
+    AddClosedId(*catalog.mutable_closed_request_ids(), snapshot.request_id(), kMaxClosedRequestCount);
   }
   EraseEntriesIf(*volume.mutable_catalog()->mutable_snapshots(), matches);
 }

@@ -30,7 +30,8 @@ CutVerdict ClassifyCut(const pb::VolumeRecord& volume, const pb::SnapshotDescrip
     return IsSnapshotPending(*snapshot) ? ClassifyCutOfPendingSnapshot(volume, *snapshot, cut)
                                         : CutVerdict::kAbandoned;
   }
-  if (cut.is_hidden() || ContainsId(catalog.closed_request_ids(), cut.request_id()))
+  if (cut.is_hidden() || ContainsId(catalog.closed_request_ids(), cut.request_id()) ||
+      ContainsId(catalog.closed_snapshot_ids(), cut.snapshot_id()))
     return CutVerdict::kAbandoned;
   const CutVerdict verdict_after_restore =
       ValidateVolumeSize(cut.size_bytes()).ok() ? CutVerdict::kRestored : CutVerdict::kUnexplained;

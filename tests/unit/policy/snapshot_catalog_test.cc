@@ -264,6 +264,19 @@ TEST_F(SnapshotCatalogTest, ReplicaThatARestoreHasMissedStillAddsItsSnapshots) {
   EXPECT_EQ(ListNames().size(), 3);
 }
 
+TEST_F(SnapshotCatalogTest, ReplicaThatARestoreHasMissedRevivesNoDeletedSnapshot) {
+  for (const ReplicaId replica_id : {1, 2}) StoreCopy(replica_id, DescribeCut(1));
+  StoreCopy(2, DescribeCut(2));
+  VerifyRestoredVolume({1});
+  ASSERT_TRUE(RemoveNamedSnapshot(volume_, "s1", kTestTime + 100).ok());
+  // Replica 2 has left the layout, so no tombstone waits for it.
+  volume_.mutable_layout()->clear_deleted_snapshot_ids();
+  listings_[1].clear_snapshots();
+  ReconcileCatalog();
+  EXPECT_THAT(ListNames(), ElementsAre("s2"));
+  EXPECT_THAT(ListUnusedCopies(), ElementsAre(1));
+}
+
 TEST_F(SnapshotCatalogTest, RestoreDropsADeletedSnapshotOnceItsLastHolderAnswers) {
   AddSnapshot(1, {1, 2});
   listings_.clear();
