@@ -392,10 +392,9 @@ void Attachment::RevertToSnapshot(const pb::RevertAttachmentRequest& request,
                     request.snapshot_id())));
   }
   has_started_revert_ = true;
-  mirror_->RevertToSnapshot(request.snapshot_id(),
-                            [callback = std::move(callback)](const absl::Status& status) mutable {
-                              status.ok() ? callback(pb::RevertAttachmentReply()) : callback(status);
-                            });
+  mirror_->RevertToSnapshot(request, [callback = std::move(callback)](const absl::Status& status) mutable {
+    status.ok() ? callback(pb::RevertAttachmentReply()) : callback(status);
+  });
 }
 
 void Attachment::StoreExportChanges(const pb::StoreExportChangesRequest& request,

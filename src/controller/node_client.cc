@@ -174,11 +174,8 @@ absl::StatusOr<pb::CreateSnapshotGroupReply> NodeClient::CreateSnapshotGroup(
                                                 request, 2 * kCommandTimeout);
 }
 
-absl::Status NodeClient::RevertAttachment(const std::string& host, const pb::VolumeLayout& layout,
+absl::Status NodeClient::RevertAttachment(const std::string& host, const pb::RevertAttachmentRequest& request,
                                           Duration timeout) {
-  pb::RevertAttachmentRequest request;
-  request.set_volume_id(layout.volume_id());
-  request.set_snapshot_id(layout.revert_snapshot_id());
   return CallNode<pb::RevertAttachmentReply>({host, Role::kHost}, NodeMethod::kRevertAttachment, request,
                                              timeout)
       .status();

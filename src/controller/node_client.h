@@ -48,8 +48,8 @@ class NodeClient {
                                                          Duration timeout);
   absl::StatusOr<pb::CreateSnapshotGroupReply> CreateSnapshotGroup(
       const std::string& host, const pb::CreateSnapshotGroupRequest& request);
-  // To `layout.revert_snapshot_id`.
-  absl::Status RevertAttachment(const std::string& host, const pb::VolumeLayout& layout, Duration timeout);
+  absl::Status RevertAttachment(const std::string& host, const pb::RevertAttachmentRequest& request,
+                                Duration timeout);
   absl::Status StoreExportChanges(const std::string& host, const pb::StoreExportChangesRequest& request);
 
   absl::StatusOr<pb::ServerReport> GetServerReport(const std::string& server,

@@ -132,9 +132,9 @@ class MirrorImpl final : public Mirror, private ComponentObserver {
     snapshots_.cutter().DecideCut(request_id, is_accepted);
   }
 
-  void RevertToSnapshot(SnapshotId snapshot_id, StatusCallback callback) override {
+  void RevertToSnapshot(const pb::RevertAttachmentRequest& request, StatusCallback callback) override {
     if (IsEnding()) return PostError(std::move(callback), MakeStoppedError());
-    snapshots_.reverter().StartRevert(snapshot_id, std::move(callback));
+    snapshots_.reverter().StartRevert(request, std::move(callback));
   }
 
   void CancelRevert() override { snapshots_.reverter().CancelRevert(); }

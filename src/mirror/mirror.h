@@ -64,7 +64,7 @@ class Mirror : public BlockDevice {
   // These two serve HostService.CreateSnapshot and RevertAttachment, once the mirror serves guests.
   virtual void CreateSnapshot(const pb::SnapshotDescription& description,
                               ResultCallback<pb::CreateSnapshotReply> callback) = 0;
-  virtual void RevertToSnapshot(SnapshotId snapshot_id, StatusCallback callback) = 0;
+  virtual void RevertToSnapshot(const pb::RevertAttachmentRequest& request, StatusCallback callback) = 0;
   // These four are for a snapshot of several volumes; see SnapshotCutter.
   virtual absl::Status CheckImmediateCut() const = 0;
   virtual void StartTentativeCut(const pb::SnapshotDescription& description,

@@ -11,7 +11,9 @@ constexpr Duration kRevertReadErrorTimeout = 30s;
 
 }  // namespace
 
-void Reverter::StartRevert(SnapshotId snapshot_id, StatusCallback callback) {
+void Reverter::StartRevert(const pb::RevertAttachmentRequest& request, StatusCallback callback) {
+  const SnapshotId snapshot_id = request.snapshot_id();
+  lost_replica_ids_.assign(request.lost_replica_ids().begin(), request.lost_replica_ids().end());
   const absl::Status error = absl::AbortedError("a later call has replaced this one");
   if (snapshot_id != snapshot_id_ || context_.layout().revert_sequence() != sequence_) FinishRevert(error);
   snapshot_id_ = snapshot_id;
@@ -53,11 +55,16 @@ void Reverter::Advance() {
   retry_time_ = context_.clock.GetTime() + (error.ok() ? 0ms : kRevertRetryDelay);
 }
 
+bool Reverter::AreAllCopiesListed() const {
+  return inventory_.AreAllListed(context_.replicas.GetMask(
+      [this](const Replica& replica) { return std::ranges::count(lost_replica_ids_, replica.id()) > 0; }));
+}
+
 void Reverter::StartTransfer() {
   retry_time_ = context_.clock.GetTime() + ReplicaLink::kOverdueAge;
   context_.clock.WakeAt(retry_time_);
   const ReplicaMask holder_mask = inventory_.GetHolderMask(snapshot_id_);
-  if (holder_mask == 0 && inventory_.AreAllListed())
+  if (holder_mask == 0 && AreAllCopiesListed())
     return StoreResult(absl::DataLossError("no replica has a copy of the snapshot"));
   // One replica's changes cover another's only where the replicas are equal.
   const VolumeDivergence& divergence = context_.divergence;
@@ -89,7 +96,7 @@ void Reverter::StartTransfer() {
 absl::Status Reverter::CheckPartIsLost(const SnapshotPart& part) {
   const std::string message = fmt::format("no replica can read offset={} length={} of the snapshot",
                                           part.range.offset, part.range.length);
-  if (!inventory_.AreAllListed() || !write_path_.FindOverlappingWrites(part.range).empty())
+  if (!AreAllCopiesListed() || !write_path_.FindOverlappingWrites(part.range).empty())
     return absl::UnavailableError(message);
   if (!part.may_be_temporary) return absl::OkStatus();
   const MonotonicTime current_time = context_.clock.GetTime();

@@ -2,6 +2,7 @@
 
 #include "mirror/io/write_path.h"
 #include "mirror/snapshots/snapshot_transfer.h"
+#include "proto/host.pb.h"
 
 namespace sidewinder {
 
@@ -16,7 +17,7 @@ class Reverter {
 
   // Aborts a revert to another snapshot. For the same one, it only replaces the callback, and aborts that. A
   // finished revert repeats its result, since the call that got it may have expired.
-  void StartRevert(SnapshotId snapshot_id, StatusCallback callback);
+  void StartRevert(const pb::RevertAttachmentRequest& request, StatusCallback callback);
   void Advance();
   // These two have no effect if idle. No further write is submitted.
   void CancelRevert() { FinishRevert(absl::AbortedError("the revert was cancelled")); }
@@ -29,6 +30,7 @@ class Reverter {
 
  private:
   void StoreResult(const absl::Status& result);
+  bool AreAllCopiesListed() const;
   void StartTransfer();
   void WritePart(SnapshotPart part, StatusCallback callback);
   // Returns an error unless the sectors of `part` are lost permanently.
@@ -39,6 +41,7 @@ class Reverter {
   SnapshotInventory& inventory_;
   SnapshotId snapshot_id_ = 0;
   uint64_t sequence_ = 0;  // VolumeLayout.revert_sequence.
+  std::vector<ReplicaId> lost_replica_ids_;
   StatusCallback callback_;
   std::optional<absl::Status> result_;
   uint64_t offset_ = 0;  // Where the next transfer of changes starts.

@@ -90,10 +90,10 @@ ReplicaMask SnapshotInventory::GetBusyMask() const {
       [this](const Replica& replica) { return entries_[replica.slot_index].outstanding_change_count > 0; });
 }
 
-bool SnapshotInventory::AreAllListed() const {
-  return context_.replicas.GetMask([](const Replica& replica) {
-    return !replica.IsUsable() && replica.CanRejoin() && !replica.HasLostData();
-  }) == 0;
+bool SnapshotInventory::AreAllListed(ReplicaMask ignored_mask) const {
+  return (~ignored_mask & context_.replicas.GetMask([](const Replica& replica) {
+           return !replica.IsUsable() && replica.CanRejoin() && !replica.HasLostData();
+         })) == 0;
 }
 
 const pb::SnapshotList& SnapshotInventory::GetList(const Replica& replica) const {

@@ -52,7 +52,7 @@ class SnapshotInventory {
   // The replicas with an unanswered request that changes a copy. Their lists are about to change.
   ReplicaMask GetBusyMask() const;
   // True unless a replica that may return could have further snapshots.
-  bool AreAllListed() const;
+  bool AreAllListed(ReplicaMask ignored_mask = 0) const;
   // The last list of a replica, even of an ended stream.
   const pb::SnapshotList& GetList(const Replica& replica) const;
   // The listed replicas with a readable copy. 0 for a snapshot that the layout names as deleted.

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 
-from case_helpers import MIB, check_promise, get_released_executable, known_bug, wait_for_promise
+from case_helpers import MIB, check_promise, get_released_executable, wait_for_promise
 from control_helpers import wait_for_control_plane, wait_until_settled
 from harness import SIDEWINDER_EXECUTABLE, CommandError, connect_nbd, wait_until
 from restore_helpers import (check_content, create_written_volume, restore_etcd, save_snapshot,
@@ -87,8 +87,6 @@ def test_failed_revert_is_abandoned_after_a_restore_has_lost_its_target(start_cl
         cluster.run(*REVERT, "--abandon")
 
 
-@known_bug("an owner does not learn that a stale replica's server was declared lost",
-           ".* until the revert has ended or failed")
 def test_revert_past_a_damaged_sector_does_not_wait_for_a_lost_server(start_cluster):
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="128M")
     old_data = create_changed_volume(cluster)
@@ -105,8 +103,6 @@ def test_revert_past_a_damaged_sector_does_not_wait_for_a_lost_server(start_clus
     check_content(cluster, old_data[512:], offset=512)
 
 
-@known_bug("a revert needs a label and writes on an in-sync replica, and only a failed one can be abandoned",
-           ".* until the revert has ended or failed")
 def test_revert_on_read_only_disks_is_refused_or_fails(start_cluster):
     cluster = start_cluster(servers=2, hosts=1, disks_per_server=1, disk_size="128M")
     create_changed_volume(cluster)
@@ -115,3 +111,7 @@ def test_revert_on_read_only_disks_is_refused_or_fails(start_cluster):
     result = cluster.run(*REVERT, check=False)
     check_promise(result.returncode != 0, "no server has stored the revert, but the command has succeeded")
     wait_for_revert_result(cluster)
+    if cluster.get_volume("vol0")["revert_error"]:
+        cluster.run(*REVERT, "--abandon", "--wait", "--timeout", "20s")
+    with connect_nbd(cluster.attach_volume("vol0"), timeout=30) as client:
+        assert len(client.pread(4096, 0)) == 4096
