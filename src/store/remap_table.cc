@@ -1,6 +1,7 @@
 #include "store/remap_table.h"
 
 #include "base/check.h"
+#include "store/spare_exhaustion.h"
 
 namespace sidewinder {
 namespace {
@@ -82,7 +83,8 @@ void RemapTable::ReplaceUnreadableSlots(StatusCallback callback) {
       stored_version_ += status.ok() ? 2 : 1;
       status.Update(first_status);
       required_version_ = status.ok() || spare_offsets_.empty() ? stored_version_ : stored_version_ + 1;
-      callback(is_superseded ? absl::OkStatus() : status);
+      // Without a slot no block can move, so the disk is served read-only as if it had no spare block.
+      callback(is_superseded || status.ok() ? absl::OkStatus() : MarkSpareExhaustion(status));
     });
   });
 }

@@ -20,3 +20,9 @@ def test_two_wrong_sectors_damage_no_other_sector():
            "Value of: is_other_replica_flagged Actual: true Expected: false")
 def test_loss_of_a_log_block_flags_only_the_replicas_that_it_describes():
     run_disabled_test("store_test", "OpenBugTest.DISABLED_LossOfALogBlockFlagsOnlyTheReplicasThatItDescribes")
+
+
+@known_bug("a flush does not wait for the result of the durable writes in flight",
+           r"Value of: IsFilledWith\(kReplicaId, \{0, kBlockSize\}, 2\) Actual: false Expected: true")
+def test_late_error_of_a_durable_write_loses_nothing():
+    run_disabled_test("store_test", "WriteErrorTest.DISABLED_LateErrorOfADurableWriteLosesNothing")

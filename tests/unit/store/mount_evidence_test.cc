@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "store/ranges.h"
+#include "store/spare_exhaustion.h"
 #include "tests/unit/store/layer_harness.h"
 
 namespace sidewinder {
@@ -131,6 +132,19 @@ TEST_F(MountEvidenceTest, OneBadSlotOfTheRemapTableDoesNotPreventAMount) {
     };
     EXPECT_EQ(Mount(), absl::OkStatus()) << "offset=" << offset;
   }
+}
+
+TEST_F(MountEvidenceTest, DiskWithTwoBadSlotsOfTheRemapTableMountsReadOnly) {
+  FillRange({0, kBlockSize}, 1);
+  Crash(/*loses_power=*/true);
+  disk->options().should_fail = [](const auto& operation) {
+    return operation.range.Overlaps({kRemapTableOffset, 2 * kRemapSlotSize});
+  };
+  mount_options.space_error = Mount();
+  ASSERT_TRUE(IsSpareExhaustion(mount_options.space_error)) << mount_options.space_error;
+  mount_options.is_read_only = true;
+  ASSERT_EQ(Mount(), absl::OkStatus());
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 1));
 }
 
 }  // namespace

@@ -16,10 +16,12 @@ class WriteErrorTest : public testing::Test, public CheckpointHarness {
     FillRange({0, kMiB}, 1);
     SW_CHECK(LosePowerAndMount().ok());
   }
+
+  // The device drops its cache at the start of a durable write, and reports the error `error_delay` later.
+  void DropCacheInDurableWrite(Duration error_delay);
 };
 
-// A device without FUA flushes for each durable write.
-TEST_F(WriteErrorTest, FailedDurableWriteThatDropsTheCacheLosesNothing) {
+void WriteErrorTest::DropCacheInDurableWrite(Duration error_delay) {
   const ByteRange written_range{data_offset_, 512 * kKiB};
   for (uint64_t offset = 0; offset < written_range.length; offset += 2 * kBlockSize) {
     FillRange({offset, kBlockSize}, 2);
@@ -36,10 +38,24 @@ TEST_F(WriteErrorTest, FailedDurableWriteThatDropsTheCacheLosesNothing) {
     medium.WriteBytes(data_offset_, durable_medium.ReadBytes(written_range).span());
     return true;
   };
+  disk->options().get_extra_latency = [&](const SimulatedDiskOperation& operation) {
+    return operation.durability == Durability::kDurable ? std::exchange(error_delay, 0s) : 0s;
+  };
   ASSERT_TRUE(SetMetadata(kReplicaId, "changed").ok());  // Its second attempt succeeds.
   scheduler.RunFor(6s);
   ASSERT_EQ(LosePowerAndMount(), absl::OkStatus());
+}
+
+// A device without FUA flushes for each durable write.
+TEST_F(WriteErrorTest, FailedDurableWriteThatDropsTheCacheLosesNothing) {
+  ASSERT_NO_FATAL_FAILURE(DropCacheInDurableWrite(0s));
   ExpectContents();
+}
+
+// An open bug. A flush does not wait for the result of the durable writes in flight.
+TEST_F(WriteErrorTest, DISABLED_LateErrorOfADurableWriteLosesNothing) {
+  ASSERT_NO_FATAL_FAILURE(DropCacheInDurableWrite(10s));
+  EXPECT_TRUE(IsFilledWith(kReplicaId, {0, kBlockSize}, 2));
 }
 
 TEST_F(WriteErrorTest, FailedRelocationBlocksOnlyTheReadsOfItsOwnRange) {
