@@ -51,7 +51,7 @@ def test_restart_of_etcd_under_a_running_controller_needs_no_confirmation(start_
 def test_declaration_writes_nothing_beside_an_unknown_format_version(start_cluster):
     cluster = start_cluster(servers=2)
     run_etcdctl(cluster, "put", "/sidewinder/volumes/newer", stdin=b"\x08\x02")
-    wait_until(lambda: cluster.run("host", "allow", "host9", check=False).returncode != 0, "writes fail")
+    wait_until(lambda: cluster.run("volume", "list", check=False).returncode != 0, "the record is refused")
     record = read_cluster_record(cluster)
     result = cluster.run("controller", "declare-restore", check=False)
     check_promise(result.returncode != 0 and read_cluster_record(cluster) == record, "the record has changed")
