@@ -65,7 +65,7 @@ A is the VM on the owner, B an incoming VM on the standby, and W a write of B.
 | A stalled standby later reads a final write F. The owner has written S to that range. | S, then F: F should run. | F, then S: F must not run. A Unix stream socket has no timestamps. |
 | A vhost-user VM arrives from a host without contact, with no mark in its rings. | The proxy cleared the mark and replied, and QEMU read the dirty log. | The proxy cleared the mark and died with the daemon, and QEMU discarded the log. [vhost-user-proxy.md](vhost-user-proxy.md) shows why the other order fails. Refusing both would refuse every restore on another host. |
 | Process P is connected, or is an ordinary tool that reconnects. Q connects and writes, and then P writes. | Two tools share the volume. P's write must run. | P got SIGTERM and empties its queue, and Q is its successor. A handled signal leaves no trace, and for a hidden process not even the name is known. |
-| A QEMU without a record, whose command line does not name the socket, connects after an upgrade from before 2.0.1. | It hot-plugs the disk. | It had hot-plugged it, was replaced, and reconnects. |
+| A QEMU without a record, whose command line does not name the socket, connects over NBD after an upgrade from before 2.0.1. | It hot-plugs the disk. | It had hot-plugged it, was replaced, and reconnects. |
 
 ## Open bugs
 

@@ -34,15 +34,18 @@ bool HasOption(std::string_view command_line, std::string_view option) {
   return command_line.find(fmt::format("{0}{1}{0}", '\0', option)) != std::string_view::npos;
 }
 
-// Also resolves the symbolic links of the options `path` and `socket`.
-bool NamesSocket(std::string_view command_line, std::string_view socket_name) {
+// Also resolves the symbolic links of the options `path`, `socket` and `unix`.
+bool NamesSocket(std::string_view command_line, std::string_view socket_name,
+                 const std::filesystem::path& working_directory) {
   if (command_line.find(socket_name) != std::string_view::npos) return true;
   const std::vector<std::string> words = absl::StrSplit(
       std::string(command_line), absl::ByAnyChar(std::string(",=:\"") + '\0'), absl::SkipWhitespace());
   for (size_t index = 1; index < words.size(); ++index) {
-    if (!words[index - 1].ends_with("path") && !words[index - 1].ends_with("socket")) continue;
+    const std::string& option = words[index - 1];
+    if (!option.ends_with("path") && !option.ends_with("socket") && option != "unix") continue;
     std::error_code error;
-    if (std::filesystem::canonical(words[index], error).stem() == socket_name) return true;
+    if (std::filesystem::canonical(working_directory / words[index], error).stem() == socket_name)
+      return true;
   }
   return false;
 }
@@ -77,7 +80,9 @@ absl::StatusOr<ClientKind> ReadClientKind(ProcessIdentity process, std::string_v
     return IsReplayingTool(*name, *command_line) ? ClientKind::kReplayingTool : ClientKind::kTool;
   if (!HasOption(*command_line, "-incoming") && !HasOption(*command_line, "--incoming"))
     return ClientKind::kBootedVm;
-  return NamesSocket(*command_line, socket_name) ? ClientKind::kIncomingVm : ClientKind::kMigratedVm;
+  return NamesSocket(*command_line, socket_name, fmt::format("/proc/{}/cwd", process.process_id))
+             ? ClientKind::kIncomingVm
+             : ClientKind::kMigratedVm;
 }
 
 bool MayBeRunning(ProcessIdentity process) {

@@ -60,11 +60,14 @@ absl::Status ClientRegistry::LoadEntries() {
   std::string keyword;
   for (ProcessIdentity process; text >> keyword >> process.process_id >> process.start_time;)
     unplugged_vms_.push_back(process);
-  // Each further line starts with "+", at which earlier releases stop. The loop above has read the first one.
+  // Each further line starts with "#", at which earlier releases stop. The loop above has read the first one.
   text.clear();
   successions_.clear();
   for (uint64_t guest_id = 0, value = 0; text >> keyword >> guest_id >> value; text >> keyword) {
-    if (keyword == "latest") latest_vm_id_ = guest_id;
+    if (keyword == "latest") {
+      latest_vm_id_ = guest_id;
+      replacement_sequence_ = value;
+    }
     if (keyword == "precedes") successions_.push_back({guest_id, value});
     for (Entry& entry : entries) {
       if (keyword == "kind" && entry.process.Encode() == guest_id)
@@ -96,10 +99,10 @@ absl::Status ClientRegistry::StoreEntries() {
   for (const ProcessIdentity process : unplugged_vms_)
     append_line(fmt::format("unplugged {} {}", process.process_id, process.start_time));
   for (const Entry& entry : entries_)
-    append_line(fmt::format("+ kind {} {}", entry.process.Encode(), static_cast<int>(entry.kind)));
+    append_line(fmt::format("# kind {} {}", entry.process.Encode(), static_cast<int>(entry.kind)));
   for (const Succession& succession : successions_)
-    append_line(fmt::format("+ precedes {} {}", succession.predecessor_id, succession.successor_id));
-  append_line(fmt::format("+ latest {} 0", latest_vm_id_));
+    append_line(fmt::format("# precedes {} {}", succession.predecessor_id, succession.successor_id));
+  append_line(fmt::format("# latest {} {}", latest_vm_id_, replacement_sequence_));
   text.resize((std::max({text.size(), file_size_, kPageSize}) + kPageSize - 1) / kPageSize * kPageSize, ' ');
   if (!file_.IsOpen()) file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   int error_number = errno;
@@ -153,7 +156,9 @@ absl::StatusOr<std::shared_ptr<void>> ClientRegistry::AddConnection(ProcessIdent
     if (entry == entries_.end()) {
       SW_RETURN_IF_ERROR(CheckNewClient(process, context));
       RecordPredecessors(process);
-      if (IsVm(context.kind)) latest_vm_id_ = process.Encode();
+      const ClientKind kind = AdjustKind(process, context.kind);
+      if (IsVm(kind)) latest_vm_id_ = process.Encode();
+      if (IsVm(kind) && kind != ClientKind::kIncomingVm) replacement_sequence_ = context.sequence;
     }
     entry = entries_.emplace(entry);
   }
@@ -193,10 +198,12 @@ absl::Status ClientRegistry::CheckReturningClient(const Entry& client,
   const uint64_t return_sequence = context.return_sequence;
   if (!IsVm(client.kind) || !IsAbsent(client.process)) return absl::OkStatus();
   if (device_guest_id_) return MakeMappedError("the VM with", client.process);
+  // An incoming VM may continue the VM that has replaced `client`.
+  const bool was_replaced = client.sequence < replacement_sequence_ && !IsCurrentVm(client, return_sequence);
   bool is_earlier = true;
   for (const Entry& other : entries_) {
     is_earlier &= other.process != client.process;
-    const bool is_migration = (is_earlier ? client : other).kind == ClientKind::kIncomingVm;
+    const bool is_migration = !was_replaced && (is_earlier ? client : other).kind == ClientKind::kIncomingVm;
     if (other.process == client.process || is_migration || !IsCurrentVm(other, return_sequence)) continue;
     // Release 3.0.0 can leave two current VMs. The first to reconnect then keeps the volume.
     if (!other.is_lost || !IsCurrentVm(client, return_sequence))

@@ -130,7 +130,8 @@ class ClientRegistry {
   std::list<Entry> entries_;                    // In the order of their first connections, as in the file.
   std::vector<ProcessIdentity> unplugged_vms_;  // Incoming VMs that have closed their connections.
   std::vector<Succession> successions_;
-  uint64_t latest_vm_id_ = 0;  // 0 if it is unknown.
+  uint64_t latest_vm_id_ = 0;          // 0 if it is unknown.
+  uint64_t replacement_sequence_ = 0;  // At the first connection of the last VM that was not incoming.
   std::optional<uint64_t> device_guest_id_;
   absl::flat_hash_set<uint64_t> admitted_writers_;  // Caches AdmitWrite until the next change.
   CallbackScope scope_;

@@ -120,7 +120,7 @@ void GuestSockets::Close() {
   if (IsListening() && history.HasUnverifiedGuest()) clients_.RevokeProcess(history.GetLatestGuestId());
   if (IsListening()) StoreOutdatedClients();
   admission_scope_.Reset();
-  waiting_client_count_ = 0;
+  waiting_client_count_ = waiting_vm_count_ = 0;
   nbd_listener_.reset();
   nbd_server_.CloseConnections();
   vhost_user_export_.reset();
@@ -205,6 +205,8 @@ void GuestSockets::AdmitClient(FileDescriptor socket, bool is_vhost_user,
     if (!kind.ok()) return RefuseClient(kind.status());
     // The next session repeats the requests of any vhost-user client.
     client.kind = *kind == ClientKind::kTool && is_vhost_user ? ClientKind::kReplayingTool : *kind;
+    client.is_new_vm = IsVm(client.kind) && !clients_.HasRecord(client.process);
+    if (client.is_new_vm) ++waiting_vm_count_;
     AdmitAfterExchange(std::move(client));
   };
   const ClientKind recorded_kind = clients_.GetClientKind(process.Encode());
@@ -229,6 +231,7 @@ void GuestSockets::AdmitAfterExchange(WaitingClient client) {
                                                     .peer_vm_state = attachment_.router().GetPeerVmState()});
         if (absl::IsUnavailable(registration.status()) && ++client.exchange_count < kMaxExchangeCount)
           return AdmitAfterExchange(std::move(client));
+        if (client.is_new_vm) --waiting_vm_count_;
         if (!registration.ok()) return RefuseClient(registration.status());
         --waiting_client_count_;
         client.start_session(std::move(client.socket), client.process.Encode(), *std::move(registration));

@@ -59,8 +59,11 @@ class GuestSockets final : private DeviceMapping::Owner {
   void CloseHalfClosedConnections();
   size_t CountFinalWrites() const { return nbd_server_.CountFinalWrites(); }
   ConnectionState GetConnectionState(BlockDevice::ClientId client) const;
-  // Also counts a VM from before a detach, which may still reconnect.
-  bool HasVm() const { return clients_.FindCurrentVm(/*return_sequence=*/0).has_value(); }
+  // Also counts a VM from before a detach, which may still reconnect, and a new one that awaits its exchange.
+  // So of two VMs that connect to both hosts at once, at least one is refused.
+  bool HasVm() const {
+    return waiting_vm_count_ > 0 || clients_.FindCurrentVm(/*return_sequence=*/0).has_value();
+  }
   std::vector<uint32_t> ListRefusedProcesses() const { return clients_.ListRefusedProcesses(); }
   bool HasLostClient() const { return clients_.HasLostClient(); }
   bool IsListening() const { return nbd_listener_ != nullptr; }
@@ -75,6 +78,7 @@ class GuestSockets final : private DeviceMapping::Owner {
     VhostUserOptions::SessionStarter start_session;
     ProcessIdentity process;
     ClientKind kind = ClientKind::kUnknown;
+    bool is_new_vm = false;
     int exchange_count = 0;
   };
 
@@ -121,6 +125,7 @@ class GuestSockets final : private DeviceMapping::Owner {
   std::unique_ptr<VhostUserExport> vhost_user_export_;
   uint64_t listen_sequence_ = 0;  // Assignment.sequence when the sockets were opened.
   size_t waiting_client_count_ = 0;
+  size_t waiting_vm_count_ = 0;  // Those with `is_new_vm`.
   bool is_reading_half_closed_sockets_ = false;
   CallbackScope admission_scope_;
   DeviceMapping device_;  // Last, so that it ignores the destruction of its session.

@@ -6,7 +6,10 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -90,6 +93,38 @@ def test_unrelated_incoming_vm_does_not_plug_a_volume_that_the_other_host_uses(c
     with pytest.raises(AssertionError, match="blockdev-add failed"):
         guest.run_qmp("blockdev-add", driver="nbd", server=get_nbd_address(standby),
                       **{"node-name": "second"})
+
+
+def test_vms_that_connect_to_both_hosts_at_once_are_not_both_admitted(cluster, exit_stack, attachment):
+    def try_hot_plug(guest, endpoint):
+        barrier.wait()
+        with suppress(AssertionError):
+            guest.run_qmp("blockdev-add", driver="nbd", server=get_nbd_address(endpoint), **node)
+            return guest
+
+    endpoints, guests = [attachment, attach_volume(cluster, "host1", "--standby")], []
+    for host in ("host0", "host1"):
+        cluster.create_volume(host, "1G")
+        guests.append(ScriptedGuest(exit_stack, attach_volume(cluster, host, name=host), "nbd"))
+    barrier, node = threading.Barrier(2), {"node-name": "second"}
+    with ThreadPoolExecutor(2) as pool:
+        for _ in range(50):
+            admitted_guests = list(filter(None, pool.map(try_hot_plug, guests, endpoints)))
+            check_promise(len(admitted_guests) < 2, "both VMs were admitted")
+            for guest in admitted_guests:
+                guest.run_qmp("blockdev-del", **node)
+    guests[0].run_qmp("blockdev-add", driver="nbd", server=get_nbd_address(attachment), **node)
+
+
+def test_destination_may_name_its_socket_by_a_relative_link(cluster, exit_stack, attachment):
+    source = ScriptedGuest(exit_stack, attachment, "nbd")
+    standby = attach_volume(cluster, "host1", "--standby")
+    (directory := cluster.directory / "destination").mkdir()
+    (directory / "disk.sock").symlink_to(get_nbd_address(standby)["path"])
+    destination = ScriptedGuest(exit_stack, {"nbd_uri": "socket=disk.sock"}, "nbd", "-incoming", "defer",
+                                command=("env", "-C", directory, "qemu-system-x86_64"))
+    source.migrate_to(destination, cluster.directory)
+    destination.write_data(0, NEW_DATA)
 
 
 def test_vm_boots_once_a_terminated_destination_with_a_held_write_is_killed(cluster, exit_stack):

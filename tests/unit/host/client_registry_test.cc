@@ -265,6 +265,34 @@ TEST_F(ClientRegistryTest, WriteRevokesAReplayingOrHiddenClientThatWasAbsentAtIt
   }
 }
 
+TEST_F(ClientRegistryTest, KindOfTheOnlyClientSurvivesARestart) {
+  const auto registration = registry_->AddConnection(tool_, {ClientKind::kReplayingTool, 10, 10});
+  ASSERT_TRUE(registration.ok());
+  RestartDaemon();
+  const ProcessIdentity successor = StartProcess("fio");
+  ASSERT_TRUE(Connect(successor).ok() && MayWrite(successor));
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(tool_)));
+}
+
+TEST_F(ClientRegistryTest, ReplacedVmDoesNotReconnectBesideTheDestinationOfItsSuccessor) {
+  destination_vm_ = StartProcess("qemu-kvm");
+  ASSERT_TRUE(Connect(old_vm_).ok());
+  RestartDaemon();
+  ASSERT_TRUE(Connect(new_vm_, 20).ok() && Connect(*destination_vm_, 20).ok());
+  registrations_.erase(new_vm_.Encode());
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_, 20)));
+  RestartDaemon();
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(old_vm_, 20)));
+  EXPECT_TRUE(Connect(*destination_vm_, 20).ok());
+}
+
+TEST_F(ClientRegistryTest, VmFromBeforeADetachReconnectsBesideItsOwnDestination) {
+  destination_vm_ = new_vm_;
+  ASSERT_TRUE(Connect(old_vm_).ok());
+  RestartDaemon();
+  EXPECT_TRUE(Connect(new_vm_, 20).ok() && Connect(old_vm_, 20).ok());
+}
+
 // Before Linux 6.9, the processes of another PID namespace share one identity.
 TEST_F(ClientRegistryTest, DISABLED_ClientWithoutAnIdentityDoesNotWriteAfterItsSuccessor) {
   constexpr ProcessIdentity kHiddenProcess;
