@@ -205,7 +205,15 @@ So the code is coarser than the table: it also copies after a second crash in wh
 
 A replica that is rebuilt from the single copy gets its version, with checksums. That is the single copy again: the rebuild cannot wait for a peer that may never return.
 
-So these copies remain, and emit `unverified_data_copied`. A reported mismatch has the same limit. While only one replica is in sync it returns that one's version,
-so an unacknowledged write in it can read as new and later as old.
+So these copies remain, and emit `unverified_data_copied`. A reported mismatch [is no longer served](reported-mismatch-served.md) from one replica.
+
+**The overwrite is an open bug.** The histories show that B must *serve* Y, not that X must be destroyed, and the host knows when it makes such a copy. Two more designs were examined in the code, and neither was built:
+
+| Design | Obstacle |
+| --- | --- |
+| Seal a snapshot layer on the target before the copy | A seal needs a controller's order, and a write-back must work without one within 2 s. The leader deletes cuts that it did not order, snapshots are refused beside a mismatch, and no command reads a layer that only one replica has. |
+| Leave each differing sector disputed, as when two sources differ | Every missed write differs, so the volume stays degraded. `--keep` needs two in-sync replicas, so nothing could end that. |
+
+`test_resync_of_a_widened_intent_keeps_the_intact_copy` is expected to fail.
 
 **Test.** `test_single_copy_serves_and_its_damage_is_exposed_when_the_peer_returns`, `test_resync_after_a_second_host_crash_copies_what_the_guest_has_read_and_is_reported` and `test_resync_of_a_widened_intent_copies_the_missed_writes_and_is_reported`.

@@ -227,7 +227,7 @@ void ReadPath::FinishComparison(uint64_t read_id) {
   for (const ByteRange run : context_.divergence.GetUnreconciledRuns(range)) different_ranges.Remove(run);
   const bool lacks_reply = (context_.replicas.GetInSyncMask() & ~read.comparison->GetComparedMask()) != 0;
   const bool is_unverified = (lacks_reply && context_.divergence.disputed_blocks().Overlaps(range)) ||
-                             (std::popcount(read.comparison->GetComparedMask()) < 2 &&
+                             (context_.divergence.MayHoldOneVersion(read.comparison->GetComparedMask()) &&
                               context_.divergence.HasUnresolvedMismatchIn(range));
   if (different_ranges.IsEmpty() && !is_unverified) {
     // The silent replica may hold an unacknowledged write, so this data needs a write-back.

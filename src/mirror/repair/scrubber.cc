@@ -103,6 +103,14 @@ void Scrubber::HandleOutcome(ByteRange range, Comparison::Outcome outcome) {
   run_->compared_bytes += range.length;
   if (outcome != kDifferent) context_.divergence.EndDispute(range);
   (outcome == kDifferent ? run_->mismatched_blocks : run_->equal_blocks).Add(range);
+  if (run_->kept_mask != 0 || !context_.divergence.HasUnresolvedMismatchIn(range) ||
+      !context_.divergence.MayHoldOneVersion(run_->replica_mask))
+    return;
+  for (ByteRange block{range.offset, kBlockSize}; block.offset < range.end(); block.offset += kBlockSize) {
+    if (!context_.divergence.HasUnresolvedMismatchIn(block)) continue;
+    run_->equal_blocks.Remove(block);
+    run_->mismatched_blocks.Add(block);
+  }
 }
 
 void Scrubber::RewriteNextRange() {

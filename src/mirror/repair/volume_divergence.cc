@@ -30,6 +30,12 @@ bool VolumeDivergence::HasUnresolvedMismatchIn(ByteRange range) const {
   return ranges.Overlaps(range);
 }
 
+bool VolumeDivergence::MayHoldOneVersion(ReplicaMask compared_mask) const {
+  const ReplicaMask unprotected_mask =
+      context_.replicas.GetMask([](const Replica& replica) { return replica.open_state.MayLackChecksums(); });
+  return std::popcount(compared_mask) < 2 || std::has_single_bit(compared_mask & unprotected_mask);
+}
+
 void VolumeDivergence::RecordOverwrite(ByteRange range) {
   for (const auto& mismatch : context_.layout().mismatched().ranges()) {
     const ByteRange mismatched_range{mismatch.offset(), mismatch.length()};

@@ -58,7 +58,6 @@ def test_reported_mismatch_fails_reads_of_one_replica_until_it_is_overwritten(vo
         assert client.pread(512, 512) == DATA[512:1024]
 
 
-@known_bug("a rebuild makes two equal copies of a reported mismatch", "a read returned corrupt data")
 def test_rebuild_does_not_resolve_a_reported_mismatch(start_cluster):
     cluster, uri = start_written_volume(start_cluster, DATA, servers=3,
                                         executable=get_released_executable("4ed11a3"))
@@ -72,6 +71,24 @@ def test_rebuild_does_not_resolve_a_reported_mismatch(start_cluster):
                                        check=False).returncode == 0)
         wait_until(lambda: cluster.get_replica_states("vol0").get("server2") == "in_sync")
         check_damage_is_not_returned(client, read_count=1)
+        check_promise("replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr,
+                      "the scrub cleared the mismatch")
+        check_damage_is_not_returned(client, read_count=1)
+        cluster.run("volume", "scrub", "vol0", "--keep", "server0")
+        assert client.pread(512, 0) == DATA[:512]
+
+
+@known_bug("the layout lists only 64 ranges of a mismatch", "a read returned corrupt data")
+def test_unlisted_range_of_a_reported_mismatch_is_not_served(start_cluster):
+    data = os.urandom(3 * 256 * KIB)
+    cluster, uri = start_written_volume(start_cluster, data, executable=get_released_executable("4ed11a3"))
+    flip_sectors(cluster, data, range(1, 512, 16))  # 96 ranges.
+    upgrade_cluster(cluster)
+    assert "replicas differ" in cluster.run("volume", "scrub", "vol0", check=False).stderr
+    cluster.run("cluster", "stop", "server1")
+    offset = len(data) - 15 * 512
+    with connect_nbd(uri, timeout=30) as client, suppress(nbd.Error):
+        check_promise(client.pread(512, offset) == data[offset:][:512], "a read returned corrupt data")
 
 
 def test_slow_peer_exposes_damage(volume):
@@ -269,6 +286,21 @@ def test_resync_of_a_widened_intent_copies_the_missed_writes_and_is_reported(vol
     cluster.run("cluster", "kill", "server0")
     with connect_nbd(uri, timeout=30) as client:
         check_promise(client.pread(512, 128 * KIB) == b"n" * 512, "the resync skipped a missed write")
+
+
+@known_bug("a resync from data without checksums discards the target's version",
+           "a read returned corrupt data")
+def test_resync_of_a_widened_intent_keeps_the_intact_copy(volume):
+    cluster, uri = volume
+    cluster.run("volume", "resize", "vol0", "--size", "2G")
+    cluster.run("cluster", "kill", "server1")
+    with connect_nbd(uri, timeout=30) as client:
+        client.pwrite(DATA[:512], 0)
+        widen_intent(client)
+        cluster.run("cluster", "kill", "host0")
+    cluster.run("cluster", "start", "host0")
+    rejoin_server1(cluster)
+    check_intact_copy_remains(cluster, uri)
 
 
 def rejoin_server1(cluster):
