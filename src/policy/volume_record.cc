@@ -118,11 +118,17 @@ bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb:
       return entry.replica_id() == replica_id && !IsMarkCovered(DecodeMark(entry.mark()), mount_history);
     });
   }
+  // An owner can withdraw the ejection that a restore has found, and then lose power before its report.
+  const bool has_later_record = !is_missing && IsStaleBeforeRestore(volume, replica_id) &&
+                                IsInSync(stored->record(), replica_id) &&
+                                stored->record().generation() <= volume.generation() &&
+                                GetVersion(stored->record()) > GetVersion(volume.highest_found_record());
+  if (has_later_record) *volume.mutable_highest_found_record() = stored->record();
   const bool has_changed = is_missing != ContainsId(volume.missing_replica_ids(), replica_id) ||
                            is_rolled_back != ContainsId(volume.rolled_back_replica_ids(), replica_id);
   SetIdPresent(*volume.mutable_missing_replica_ids(), replica_id, is_missing);
   SetIdPresent(*volume.mutable_rolled_back_replica_ids(), replica_id, is_rolled_back);
-  return has_changed;
+  return has_changed || has_later_record;
 }
 
 }  // namespace sidewinder

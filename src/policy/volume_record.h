@@ -58,6 +58,7 @@ bool HasReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
 bool HasStoredReplicaOn(const pb::VolumeRecord& volume, const std::string& server);
 
 // Records whether the replica is missing (`stored` is null), or lacks writes of a volume that is detached.
+// Also adopts a record of the replica that refutes IsStaleBeforeRestore.
 // Returns whether the record has changed. `stored` must have been listed after `volume` got its membership.
 bool ApplyReplicaAudit(pb::VolumeRecord& volume, ReplicaId replica_id, const pb::StoredReplica* stored);
 

@@ -60,16 +60,29 @@ absl::Status RestoreDetector::StoreLastWriteRevision(uint64_t term_id) {
   return CommitMutation(client_, MakeClusterKey(), {}, store_revision).status();
 }
 
+absl::StatusOr<int64_t> RestoreDetector::PadRaftLog(int64_t min_revision) {
+  constexpr int kPaddingEntryCount = 32;
+  etcd::TxnRequest request;
+  request.add_success()->mutable_request_delete_range()->set_key(MakeClusterKey() + "/absent");
+  for (int index = 0; index < kPaddingEntryCount; ++index)
+    SW_RETURN_IF_ERROR(client_.RunTransaction(request).status());
+  SW_ASSIGN_OR_RETURN(const etcd::StatusResponse raft, client_.ReadRaftStatus(min_revision));
+  return static_cast<int64_t>(raft.raft_index());
+}
+
 absl::Status RestoreDetector::CheckRaftLog(const pb::ClusterRecord& cluster, uint64_t term_id,
                                            int64_t revision) {
   SW_ASSIGN_OR_RETURN(const etcd::StatusResponse raft, client_.ReadRaftStatus(revision));
-  const auto raft_index = static_cast<int64_t>(raft.raft_index());
+  auto raft_index = static_cast<int64_t>(raft.raft_index());
   const bool is_restored =
       cluster.has_min_raft_index_lead() && raft_index - revision < cluster.min_raft_index_lead();
   // Without an earlier term, there is none to bound.
   if (!cluster.terms().empty() && (is_restored || raft.raft_term() != cluster.raft_term()))
     SW_RETURN_IF_ERROR(StoreLastWriteRevision(term_id));
-  if (is_restored) SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_id()));
+  if (is_restored) {
+    SW_RETURN_IF_ERROR(RecordRestore("etcd has started a new Raft log", cluster.restore_id()));
+    SW_ASSIGN_OR_RETURN(raft_index, PadRaftLog(revision));
+  }
   SW_ASSIGN_OR_RETURN(const int64_t later_revision, client_.ReadRevision(EtcdClient::kDefaultTimeout));
   const auto store_lead = [&](Transaction& transaction) {
     pb::ClusterRecord& record = *transaction.value.mutable_cluster();

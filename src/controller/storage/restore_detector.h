@@ -49,6 +49,9 @@ class RestoreDetector {
                                   const pb::EtcdPosition& position, uint64_t restore_id);
   // Reads every key. See SetLastWriteRevision.
   absl::Status StoreLastWriteRevision(uint64_t term_id);
+  // Appends entries without a revision, and returns the Raft index. The next restore then lowers the index's
+  // lead even if its snapshot is only a few revisions later, and failed starts add such entries to its log.
+  absl::StatusOr<int64_t> PadRaftLog(int64_t min_revision);
   // Records a restart that the Raft term shows, and a restore that the Raft index shows. `cluster` must have
   // been read at or before `revision`, which began `term_id`.
   absl::Status CheckRaftLog(const pb::ClusterRecord& cluster, uint64_t term_id, int64_t revision);

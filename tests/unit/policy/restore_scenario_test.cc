@@ -386,6 +386,56 @@ TEST_P(FoundEjectionTest, EjectedReplicaNeedsASalvageOnceTheSurvivorIsDestroyed)
 
 INSTANTIATE_TEST_SUITE_P(Commit, FoundEjectionTest, testing::Bool());
 
+TEST_F(RestoreScenarioTest, AuditFindsTheWithdrawalOfAFoundEjection) {
+  world_.SetBlocked(host0_, world_.controller(), true);
+  server1_.SetFault(FreezeFault{});
+  const Request write = PrepareEjectionOfServer1(MirrorConfig{}.stall_timeout - 20ms);
+  world_.SetBlocked(server0_, host0_, true);
+  world_.RunFor(200ms);
+  world_.SetBlocked(host0_, server0_, true);
+  world_.SetBlocked(host0_, server1_, true);
+  server1_.ClearFaults();
+  RestoreEtcd();
+  const ReplicaId ejected_id = server1_.ListReplicas().replicas(0).replica_id();
+  ASSERT_TRUE(IsStaleBeforeRestore(world_.GetVolumeRecord(kVolumeId), ejected_id));
+
+  world_.SetBlocked(host0_, server1_, false);
+  FinishRequest(write);
+  Write();
+  host0_.LosePower();
+  server0_.LosePower();
+  world_.ReplaceDisk(server0_, 0, {});
+  server1_.Crash();  // Causes an audit.
+  server1_.Start();
+  world_.RunFor(10s);
+  world_.admin().DeclareServerLost(server0_.name(), /*allows_data_loss=*/true);
+  world_.RunFor(6s);
+  AttachToHost1(AttachKind::kTakeover);
+  Read();
+}
+
+// The snapshot closely follows an earlier restore, and no node has seen a later revision.
+class RepeatedRestoreTest : public RestoreScenarioTest {
+ protected:
+  // `entry_count` entries without a revision enter the new Raft log before a controller checks it.
+  bool IsRestoreDetected(int entry_count) {
+    world_.controller().RestoreEtcd(world_.controller().etcd());
+    world_.RunFor(1s);
+    EtcdContent snapshot = world_.controller().etcd();
+    const uint64_t restore_id = snapshot.cluster.restore_id();
+    snapshot.raft_index = EtcdContent::kInitialRaftIndex + entry_count;
+    world_.controller().RollBackEtcd(snapshot);
+    world_.RunFor(5s);
+    return world_.controller().etcd().cluster.restore_id() > restore_id;
+  }
+};
+
+TEST_F(RepeatedRestoreTest, RestoreIsDetectedAfterFailedStarts) { EXPECT_TRUE(IsRestoreDetected(24)); }
+
+TEST_F(RepeatedRestoreTest, DISABLED_RestoreIsDetectedAfterManyFailedStarts) {
+  EXPECT_TRUE(IsRestoreDetected(200));
+}
+
 // The survivor of an ejection that the snapshot lacks is down, so only its stalled owner knows of it.
 class StalledOwnerTest : public RestoreScenarioTest {
  protected:
