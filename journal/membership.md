@@ -151,7 +151,7 @@ during every write-back. `EarlyWriteBackTest` gave the wrong read before the cha
 which is acknowledged afterwards. If the disk is rolled back to it, the host machine is lost and the intact peer restarts too, all before a heartbeat carries
 a later mark, the snapshot's sequence is not below the peer's and it is served. A scripted scenario gave that stale read. It is not fixed. Distrusting a
 journal with holes would help only if the peer's sequence is at least as high. Otherwise either disk can be the old one, and a block does not store its sequence.
-The model now applies writes in order.
+The model now applies writes in order. The intact sequence and the merge of recent writes have since [fixed this](undetectable-cases.md#an-old-disk-with-a-later-write) beside a working peer.
 
 ## A surplus replica that stalls
 
