@@ -6,7 +6,7 @@
 
 **Cause.** A read failed only if two replies differed.
 
-**Fix.** With fewer than two replies, a read of a listed range fails unless a guest has overwritten it. The host keeps those overwrites in memory, so after its restart such a read fails until the peer returns or a scrub clears the range.
+**Fix.** With fewer than two replies, a read of a listed range fails unless a guest has overwritten it. The host keeps those overwrites in memory, and [finds them again](overwritten-mismatch-fails-reads.md) beside the peer.
 
 **A rebuild** copied the remaining version. The two copies then agreed, so reads returned it and the next scrub cleared the mismatch. A rebuilt replica has checksums and an original one has none there, so equal replies now count only
 if not exactly one of them lacks checksums. A scrub keeps such a range listed until it is overwritten or `--keep` accepts it.

@@ -230,6 +230,7 @@ void ReadPath::FinishComparison(uint64_t read_id) {
                              (context_.divergence.MayHoldOneVersion(read.comparison->GetComparedMask()) &&
                               context_.divergence.HasUnresolvedMismatchIn(range));
   if (different_ranges.IsEmpty() && !is_unverified) {
+    if (!lacks_reply) context_.divergence.RecordOverwrite(range);
     // The silent replica may hold an unacknowledged write, so this data needs a write-back.
     const bool is_compared = (context_.replicas.GetRequiredMask() & ~read.comparison->GetComparedMask()) == 0;
     const bool has_deferred_write_back = context_.divergence.EndDeferral(range);

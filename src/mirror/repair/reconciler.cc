@@ -16,7 +16,8 @@ void Reconciler::Advance() {
                       comparison_->replica_mask() != required_mask)) {
     comparison_.reset();
   }
-  if (context_.divergence.unreconciled_blocks().IsEmpty()) return;
+  if (context_.divergence.unreconciled_blocks().IsEmpty()) return CompareMismatch();
+  mismatch_comparison_.reset();
   // Hashes use the whole limit, which leaves no room for the store's batches of writes in place.
   if (!comparison_) RepairNextRange();
   if (comparison_ && comparison_->HasAllocation()) comparison_->StartHashing();
@@ -35,6 +36,41 @@ void Reconciler::Advance() {
         if (outcome == Comparison::Outcome::kDifferent) context_.divergence.RecordDifference(range);
         if (outcome != Comparison::Outcome::kUnverifiable) different_blocks_.Add(range);
         context_.clock.WakeNow();
+      });
+}
+
+void Reconciler::CompareMismatch() {
+  VolumeDivergence& divergence = context_.divergence;
+  if (!context_.layout().has_mismatched() || divergence.is_mismatch_compared())
+    return mismatch_comparison_.reset();
+  const ReplicaMask in_sync_mask = context_.replicas.GetInSyncMask();
+  if (mismatch_comparison_ &&
+      (mismatch_comparison_->IsInterrupted() || mismatch_comparison_->replica_mask() != in_sync_mask))
+    mismatch_comparison_.reset();
+  if (mismatch_comparison_) {
+    if (mismatch_comparison_->HasAllocation()) mismatch_comparison_->StartHashing();
+    if (mismatch_comparison_->IsFinished()) divergence.RecordMismatchComparison();
+    return;
+  }
+  if (divergence.MayHoldOneVersion(in_sync_mask) ||
+      context_.replicas.GetMask(&Replica::IsReadable) != in_sync_mask ||
+      !context_.clock.CheckDeadline(last_pass_time_ + kMinPassInterval))
+    return;
+  last_pass_time_ = context_.clock.GetTime();
+  BlockSet blocks;
+  for (const auto& range : context_.layout().mismatched().ranges()) {
+    if (const ByteRange run{range.offset(), range.length()}; run.FitsIn(context_.GetVolumeRange().length))
+      blocks.Add(run);
+  }
+  mismatch_comparison_.emplace(
+      context_, write_path_, in_sync_mask, std::move(blocks),
+      [this](const BlockSet& holes) {
+        for (const ByteRange run : holes.GetRuns(context_.GetVolumeRange()))
+          context_.divergence.RecordOverwrite(run);
+        context_.clock.WakeNow();
+      },
+      [this](ByteRange range, Comparison::Outcome outcome) {
+        if (outcome == Comparison::Outcome::kEqual) context_.divergence.RecordOverwrite(range);
       });
 }
 

@@ -17,11 +17,15 @@ class Reconciler {
   void Advance();
 
  private:
+  // Finds the ranges of a reported mismatch that a guest has overwritten before this mirror started, so that
+  // one replica may serve them later.
+  void CompareMismatch();
   void RepairNextRange();
 
   MirrorContext& context_;
   WritePath& write_path_;
   ReadPath& read_path_;
+  std::optional<Comparison> mismatch_comparison_;
   std::optional<Comparison> comparison_;
   BlockSet different_blocks_;
   bool is_repairing_ = false;

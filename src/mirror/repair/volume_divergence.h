@@ -40,7 +40,13 @@ class VolumeDivergence {
   bool MayHoldOneVersion(ReplicaMask compared_mask) const;
   void RecordOverwrite(ByteRange range);
   // Call it when a scrub has changed the layout's mismatched ranges.
-  void ForgetOverwrites() { overwritten_mismatch_ = {}; }
+  void ForgetOverwrites() {
+    overwritten_mismatch_ = {};
+    is_mismatch_compared_ = false;
+  }
+  // True once the layout's mismatched ranges have been compared, which finds earlier mirrors' overwrites.
+  bool is_mismatch_compared() const { return is_mismatch_compared_; }
+  void RecordMismatchComparison() { is_mismatch_compared_ = true; }
   bool HasUnsettledRanges() const { return !unsettled_ranges_.IsEmpty(); }
 
   // Returns the sectors of the last scrub's mismatch that only the coarse units of a replica's intent can
@@ -91,6 +97,7 @@ class VolumeDivergence {
   RangeSet unsettled_ranges_;
   RangeSet overwritten_mismatch_;
   uint64_t change_count_ = 0;
+  bool is_mismatch_compared_ = false;
   bool has_reported_write_back_ = false;
 };
 
