@@ -54,6 +54,7 @@ bool IsLayoutFull(const pb::VolumeRecord& volume) {
 bool IsBackfillSource(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                       const ReplicaAssessment& replica) {
   return replica.condition != ReplicaCondition::kLost && replica.condition != ReplicaCondition::kRolledBack &&
+         replica.condition != ReplicaCondition::kMissing &&
          IsNeededForBackfill(volume, health, topology, *replica.location);
 }
 

@@ -177,8 +177,7 @@ bool IsNeededForSnapshots(const pb::VolumeRecord& volume, const VolumeHealth& he
 
 bool IsNeededForBackfill(const pb::VolumeRecord& volume, const VolumeHealth& health, const Topology& topology,
                          const pb::ReplicaLocation& replica) {
-  return topology.GetReplicaCondition(volume, replica) != ReplicaCondition::kMissing &&
-         LacksReplacementCopies(volume, health, topology, replica, /*is_permanent=*/false);
+  return LacksReplacementCopies(volume, health, topology, replica, /*is_permanent=*/false);
 }
 
 bool HoldsLastBackfillSource(const pb::VolumeRecord& volume, const Topology& topology,

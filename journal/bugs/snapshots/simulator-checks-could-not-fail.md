@@ -6,7 +6,7 @@
 
 **Cause.** Both exemptions applied to the whole run.
 
-**Fix.** A lost snapshot is excused only if a replica with one of its last copies was destroyed or given up. The excuse for backfill errors is gone: a snapshot of the failed disk must lack an intact copy elsewhere.
+**Fix.** A lost snapshot is excused only if a replica with one of its last copies was destroyed or given up. The excuse for backfill errors is gone: a snapshot that the failed disk holds, or that the others have only with damage, must lack an intact copy elsewhere.
 
 **Cost.** None.
 

@@ -3,34 +3,39 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "policy/snapshot_copies.h"
 #include "protocol/messages.h"
 #include "tests/simulation/world/trace.h"
 
 namespace sidewinder {
 namespace {
 
-std::set<SnapshotId> ListIntactSnapshots(World& world, const pb::ReplicaLocation& replica) {
+std::set<SnapshotId> ListSnapshotCopies(World& world, const pb::ReplicaLocation& replica, bool is_damaged) {
   std::set<SnapshotId> snapshot_ids;
   const pb::ListReplicasReply listing = world.FindServer(replica.server()).ListReplicas();
   for (const pb::StoredReplica& stored : listing.replicas()) {
     for (const pb::SnapshotCopy& copy : stored.snapshots()) {
       const bool has_damage = copy.has_damage() && world.corruption().HasCorruptDisk();
-      if (stored.replica_id() == replica.replica_id() && IsCompleteCopy(copy) && !has_damage)
+      if (stored.replica_id() == replica.replica_id() && IsCompleteCopy(copy) && has_damage == is_damaged)
         snapshot_ids.insert(copy.description().snapshot_id());
     }
   }
   return snapshot_ids;
 }
 
-// True if `replica` has a snapshot of which no other replica has a copy without damage.
+// True if `replica` has a snapshot of which no other replica has a copy without damage. While its disk
+// does not answer, it may have any snapshot that the others have only with damage.
 bool MayHoldLastSnapshotCopy(World& world, const pb::VolumeRecord& volume,
                              const pb::ReplicaLocation& replica) {
   std::set<SnapshotId> intact_ids;
+  std::set<SnapshotId> damaged_ids;
   for (const pb::ReplicaLocation& peer : volume.layout().replicas()) {
-    if (peer.replica_id() != replica.replica_id()) intact_ids.merge(ListIntactSnapshots(world, peer));
+    if (peer.replica_id() == replica.replica_id()) continue;
+    intact_ids.merge(ListSnapshotCopies(world, peer, /*is_damaged=*/false));
+    damaged_ids.merge(ListSnapshotCopies(world, peer, /*is_damaged=*/true));
   }
   return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
-    return std::ranges::count(snapshot.holder_ids(), static_cast<uint32_t>(replica.replica_id())) > 0 &&
+    return (IsSnapshotHolder(snapshot, replica) || damaged_ids.contains(snapshot.snapshot_id())) &&
            !intact_ids.contains(snapshot.snapshot_id());
   });
 }

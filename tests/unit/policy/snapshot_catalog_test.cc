@@ -669,6 +669,20 @@ TEST_F(SnapshotCopiesTest, SharedDamageDoesNotBlockTheUpgradeOfAServer) {
   EXPECT_FALSE(BlocksStop(2));
 }
 
+TEST_F(SnapshotCopiesTest, ReplicaThatOnlyItsOwnerFindsMissingLeavesTheLayout) {
+  AddSnapshot(1, {1});
+  FinishHeadMove();
+  pb::AttachmentStatus& status = *volume_.mutable_status();
+  status.set_state(pb::AttachmentStatus::HEALTHY);
+  for (const ReplicaId replica_id : {1, 2, 3}) {
+    pb::AttachmentStatus::Replica& replica = *status.add_replicas();
+    replica.set_replica_id(replica_id);
+    replica.set_is_missing(replica_id == 1);
+    if (replica_id != 1) replica.set_state(pb::AttachmentStatus::Replica::IN_SYNC);
+  }
+  EXPECT_THAT(PlanStepKinds(), ElementsAre(RepairStep::Kind::kRemoveRetired));
+}
+
 TEST_F(SnapshotCopiesTest, ReadErrorKeepsAReplacedReplica) {
   AddSnapshot(1, {1, 2});
   KeepFirstReplica();
