@@ -320,16 +320,30 @@ void DamageTracker::ReadLayer(SnapshotKey key, ByteRange range) {
   store_.Read(key.replica_id, range, TrafficClass::kBackground, std::move(finish));
 }
 
-void DamageTracker::AddSnapshotDamage(std::map<SnapshotKey, RangeSet>& damage) const {
+bool DamageTracker::IsDisproved(SnapshotKey key, RangeSet suspect_ranges) const {
+  const auto known = store_suspects_.find(key);
+  if (known == store_suspects_.end() || layers_.contains(key)) return false;
+  suspect_ranges.Remove(known->second);
+  return suspect_ranges.IsEmpty();
+}
+
+std::map<SnapshotKey, RangeSet> DamageTracker::ListSnapshotDamage() const {
+  std::map<SnapshotKey, RangeSet> damage = snapshots_.GetSuspectSnapshotRanges();
+  std::erase_if(damage, [this](const auto& entry) { return IsDisproved(entry.first, entry.second); });
   for (const auto& [key, layer] : layers_) {
     if (key.snapshot_id != 0 && !(layer.damaged_ranges.IsEmpty() && layer.unverified_ranges.IsEmpty()) &&
         FindLayerState(key) == SnapshotState::kConfirmed)
       AddRanges(damage[key], layer.damaged_ranges);
   }
+  return damage;
 }
 
 void DamageTracker::AddToReport(pb::DiskReport& report) const {
   report.set_tracks_damage(true);
+  for (const auto& [replica_id, ranges] : store_.GetSuspectRanges()) {
+    if (snapshots_.GetInheritedBytes(replica_id) == 0 || !IsDisproved({replica_id}, ranges))
+      report.add_damaged_replica_ids(replica_id);
+  }
   if (layers_.empty()) return;
   std::map<SnapshotKey, RangeSet> unknown_ranges = ListStoreSuspects();
   for (const auto& [key, ranges] : store_suspects_) unknown_ranges[key].Remove(ranges);

@@ -44,8 +44,8 @@ class DamageTracker {
   // Verifies what the store has found by itself since the last call.
   void AddStoreSuspects();
 
-  // Adds the damaged ranges of the confirmed snapshots. Unverified ranges add only an entry.
-  void AddSnapshotDamage(std::map<SnapshotKey, RangeSet>& damage) const;
+  // Returns the damaged and suspect ranges of the confirmed snapshots. Unverified ranges add only an entry.
+  std::map<SnapshotKey, RangeSet> ListSnapshotDamage() const;
   void AddToReport(pb::DiskReport& report) const;
 
  private:
@@ -63,6 +63,9 @@ class DamageTracker {
   // Returns nothing for a snapshot that does not exist. A head counts as confirmed.
   std::optional<SnapshotState> FindLayerState(SnapshotKey key) const;
   std::map<SnapshotKey, RangeSet> ListStoreSuspects() const;
+  // True if reads have found all of the store's `suspect_ranges` intact. A deleted layer with several
+  // children stays suspect although each of them has been repaired.
+  bool IsDisproved(SnapshotKey key, RangeSet suspect_ranges) const;
 
   void ApplyResult(ReplicaId replica_id, const FrameHeader& request, const absl::Status& status);
   // Returns whether the damaged ranges have changed.

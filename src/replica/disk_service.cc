@@ -22,8 +22,6 @@ void ReportIntegrity(const Store& store, pb::DiskReport& report) {
   report.set_lacks_checksum_space(!usage.has_checksums);
   report.set_remapped_block_count(usage.remapped_block_count);
   report.set_spare_block_count(usage.spare_block_count);
-  for (const auto& [replica_id, ranges] : store.GetSuspectRanges())
-    report.add_damaged_replica_ids(replica_id);
   if (usage.unprotected_bytes == 0) return;
   for (const ReplicaId replica_id : store.ListReplicas()) {
     if (store.GetUnprotectedBytes(replica_id) > 0) report.add_unprotected_replica_ids(replica_id);

@@ -61,7 +61,7 @@ pb::SnapshotList SnapshotTable::ListCopies(ReplicaId replica_id,
 
 pb::SnapshotList SnapshotTable::ListCopies(ReplicaId replica_id) const {
   if (snapshots_.ListSnapshots(replica_id).empty()) return {};
-  const std::map<SnapshotKey, RangeSet> damage = ListDamage();
+  const std::map<SnapshotKey, RangeSet> damage = damage_tracker_->ListSnapshotDamage();
   pb::SnapshotList list = ListCopies(replica_id, damage);
   const auto first = damage.lower_bound({replica_id, 0});
   const uint64_t damaged_count = std::distance(first, damage.upper_bound({replica_id, UINT64_MAX}));
@@ -78,12 +78,6 @@ pb::SnapshotList SnapshotTable::ListCopies(ReplicaId replica_id) const {
   return list;
 }
 
-std::map<SnapshotKey, RangeSet> SnapshotTable::ListDamage() const {
-  std::map<SnapshotKey, RangeSet> damage = snapshots_.GetSuspectSnapshotRanges();
-  damage_tracker_->AddSnapshotDamage(damage);
-  return damage;
-}
-
 std::optional<pb::SnapshotCopy> SnapshotTable::FindCopy(SnapshotKey key) const {
   const pb::SnapshotList list = ListCopies(key.replica_id, {});
   const pb::SnapshotCopy* copy = FindSnapshotCopy(list, key.snapshot_id);
@@ -98,7 +92,7 @@ std::optional<pb::SnapshotSummary> SnapshotTable::SummarizeCopies() const {
   summary.set_snapshot_count(usage.snapshot_count);
   summary.set_deleted_layer_count(usage.deleted_layer_count);
   summary.set_merge_count(usage.merge_count);
-  const std::map<SnapshotKey, RangeSet> damage = ListDamage();
+  const std::map<SnapshotKey, RangeSet> damage = damage_tracker_->ListSnapshotDamage();
   for (const ReplicaId replica_id : store_.ListReplicas()) {
     const pb::SnapshotList list = ListCopies(replica_id, damage);
     const uint64_t inherited_bytes = snapshots_.GetInheritedBytes(replica_id);

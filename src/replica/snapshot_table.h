@@ -56,7 +56,6 @@ class SnapshotTable {
 
  private:
   pb::SnapshotList ListCopies(ReplicaId replica_id, const std::map<SnapshotKey, RangeSet>& damage) const;
-  std::map<SnapshotKey, RangeSet> ListDamage() const;
   absl::Status CheckUsage(uint64_t max_percent, uint64_t added_bytes = 0) const;
   std::optional<pb::SnapshotCopy> FindCopy(SnapshotKey key) const;
 

@@ -732,6 +732,30 @@ TEST_F(FullDiskDamageScenario, RepairEjectsNoReplicaForLackOfSpace) {
   ExpectEqualReplicas();
 }
 
+// The first snapshot cannot merge into the second, which has two children, and no repair reaches either.
+TEST_F(SnapshotScenario, DamageOfADeletedLayerEndsWithTheRepairOfItsDescendants) {
+  WriteMebibytes(0, 1);
+  const SnapshotId first_id = CreateSnapshot();
+  Write({512 * kKiB, kBlockSize});
+  const SnapshotId second_id = CreateSnapshot();
+  ExpectCompleteCopies();
+  CreateClone(2, second_id, GetLayout().size_bytes());
+  tracker_.DeleteSnapshot(second_id);
+  ExpectCompleteCopies();
+  world_.RunFor(60s);  // For a checkpoint.
+  world_.corruption().SetCorruptDisk(MakeDiskSubject("server0", 0));
+  const uint64_t start_offset = ChooseLayout(world_.config().medium.size).GetExtentOffset(0);
+  server0_.defects(0).AddBadRange({start_offset, 4 * kMiB}, OperationFilter::kReads);
+  tracker_.DeleteSnapshot(first_id);
+  const auto reports_damage = [&] {
+    tracker_.RepeatDeletions();
+    return !GetDiskReport(server0_).damaged_replica_ids().empty();
+  };
+  ASSERT_TRUE(world_.WaitUntil(reports_damage));
+  world_.RunFor(300s);
+  EXPECT_FALSE(reports_damage());
+}
+
 class TwoServerSnapshotScenario : public SnapshotScenario {
  protected:
   TwoServerSnapshotScenario() : SnapshotScenario({.server_count = 2}) {}
