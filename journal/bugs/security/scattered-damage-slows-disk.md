@@ -1,4 +1,4 @@
-# One volume's scattered damage slows the other volumes of its disk (open)
+# One volume's scattered damage slows the other volumes of its disk
 
 **Found by** an independent model tester of the tracking of damage.
 
@@ -6,6 +6,8 @@
 
 **Cause.** After each change, `DamageTracker::StoreCover` copies, sorts and merges all ranges of the replica on the disk's thread, up to every 10 ms. Nothing bounds their number.
 
-**Why it stays.** No fix has been tried. Fewer passes would bound neither one pass nor the memory. Merging ranges would, but two copies with different damage must then never report the same digest.
+**Fix.** The [tracked ranges are bounded](../../known-damage.md), and the pause between passes grows with their number. Widened damage counts as unverified, so its digest equals no other.
 
-**Test.** `test_scattered_unreadable_sectors_delay_no_other_volume` in `tests/integration/security/test_snapshot_abuse.py`, expected to fail.
+**Cost.** A replica with more damage than that never counts as equal to a peer.
+
+**Test.** `test_scattered_unreadable_sectors_delay_no_other_volume` in `tests/integration/security/test_snapshot_abuse.py`.

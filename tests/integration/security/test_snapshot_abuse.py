@@ -76,8 +76,6 @@ def test_host_replaces_no_contents_of_a_snapshot(start_cluster):
         check_promise(client.pread(4 * KIB, 0) == data[:4 * KIB], "the clone has forged data")
 
 
-@known_bug("each change of a replica's damage merges all its ranges on the disk's thread",
-           r"median_wait_ms=(?P<median_wait_ms>\d+)", median_wait_ms=(20, 1000), is_race=True)
 def test_scattered_unreadable_sectors_delay_no_other_volume(start_cluster):
     cluster = start_cluster(servers=2, disks_per_server=1, hosts=2)
     uris = cluster.create_attached_volumes(2, "128M", lambda index: SERVERS)
