@@ -4,11 +4,21 @@
 
 #include <cstdlib>
 
+#include "base/thread_start.h"
 #include "service/files.h"
 #include "service/heartbeat_loop.h"
 #include "service/revocation_merge.h"
 
 namespace sidewinder {
+namespace {
+
+void StoreList(const std::filesystem::path& path, const pb::Revocations& revocations, bool should_sync) {
+  const absl::Status status =
+      ReplaceFile(path, revocations.SerializeAsString(), {.mode = 0600, .sync = should_sync});
+  if (!status.ok()) spdlog::error("a restart may forget the revocations: {}", status.ToString());
+}
+
+}  // namespace
 
 RevocationFile::RevocationFile(const std::filesystem::path& run_directory, const NodeConfig& node) {
   // The servers of several clusters can share a directory, but not an address.
@@ -27,11 +37,8 @@ RevocationFile::RevocationFile(const std::filesystem::path& run_directory, const
 
 void RevocationFile::ApplyReply(const pb::HeartbeatReply& reply) {
   const bool was_sent = std::exchange(sends_list_, reply.lacks_revocations());
-  if (!reply.has_revocations()) {
-    // A reboot has removed one file, and release 3.0.0 did not write the other.
-    if (!is_stored_ && paths_.size() > 1 && revocations_.version() != 0) StoreList();
-    return;
-  }
+  // Release 3.0.0 did not write that file, or an earlier store was still running.
+  if (!reply.has_revocations()) return StartPersistentStore();
   pb::Revocations merged = reply.revocations();
   const bool lacks_changes = MergeRevocations(revocations_, merged);
   ApplyRevocations(merged);
@@ -46,16 +53,20 @@ void RevocationFile::ApplyReply(const pb::HeartbeatReply& reply) {
         revocations_.version());
   }
   revocations_ = reply.revocations();
-  StoreList();
+  StoreList(paths_.front(), revocations_, /*should_sync=*/false);
+  is_store_started_ = false;
+  StartPersistentStore();
 }
 
-void RevocationFile::StoreList() {
-  is_stored_ = true;
-  for (const std::filesystem::path& path : paths_) {
-    const absl::Status status =
-        ReplaceFile(path, revocations_.SerializeAsString(), {.mode = 0600, .sync = true});
-    if (!status.ok()) spdlog::error("a restart may forget the revocations: {}", status.ToString());
-  }
+void RevocationFile::StartPersistentStore() {
+  if (is_store_started_ || paths_.size() == 1 || revocations_.version() == 0) return;
+  if (persistent_store_.valid() &&
+      persistent_store_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return;
+  std::packaged_task<void()> task(
+      [path = paths_.back(), list = revocations_] { StoreList(path, list, /*should_sync=*/true); });
+  persistent_store_ = task.get_future();
+  is_store_started_ = TryStartDetachedThread(std::move(task)).ok();
 }
 
 }  // namespace sidewinder

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <vector>
 
 #include "proto/node.pb.h"
@@ -26,12 +27,14 @@ class RevocationFile {
   void ApplyReply(const pb::HeartbeatReply& reply);
 
  private:
-  void StoreList();
+  // Writes the file that outlives a reboot on another thread, since its disk can freeze.
+  void StartPersistentStore();
 
-  std::vector<std::filesystem::path> paths_;
+  std::vector<std::filesystem::path> paths_;  // The second one outlives a reboot.
   pb::Revocations revocations_;
-  bool is_stored_ = false;   // This process has written the files.
-  bool sends_list_ = false;  // In the next heartbeat.
+  std::future<void> persistent_store_;
+  bool is_store_started_ = false;  // For the current `revocations_`.
+  bool sends_list_ = false;        // In the next heartbeat.
 };
 
 }  // namespace sidewinder

@@ -4,9 +4,12 @@ import re
 import shutil
 import subprocess
 
+import pytest
+
 from case_helpers import check_promise, known_bug, wait_for_promise
 from control_helpers import run_etcdctl
 from harness import wait_until
+from harness.loop_file_system import LoopFileSystem, can_mount_loop_devices
 from restore_helpers import (OLD_DATA, create_written_volume, restore_etcd, retry_command, save_snapshot,
                              stop_control_plane)
 from wire_clients import OK, DataConnection, call_method, read_attachment
@@ -96,6 +99,26 @@ def test_rebooted_servers_return_the_revocations(start_cluster, tmp_path, monkey
     restore_etcd(cluster)
     cluster.run("cluster", "start", "server0", "server1", check=False)
     wait_for_promise(lambda: list_revoked_subjects(cluster) == subjects, "the key is revoked again", 20)
+
+
+@pytest.mark.skipif(not can_mount_loop_devices(), reason="this user cannot mount a loop device")
+def test_server_with_a_frozen_state_directory_learns_each_revocation(start_cluster, monkeypatch):
+    def is_list_stored():
+        (path,) = cluster.directory.glob("server0/run/*.revocations")
+        stored_path = file_system.mount_point / path.name
+        return stored_path.exists() and stored_path.read_bytes() == path.read_bytes()
+
+    with LoopFileSystem() as file_system:
+        monkeypatch.setenv("STATE_DIRECTORY", str(file_system.mount_point))
+        cluster = start_cluster(servers=2, hosts=2)
+        create_written_volume(cluster, OLD_DATA, name="vol1", host="host1")
+        attachment = read_attachment(cluster, "host1")
+        file_system.freeze()
+        revoke_host0(cluster)
+        cluster.run("certificate", "revoke", cluster.directory / "host1/host.crt")
+        wait_for_promise(lambda: not is_host_accepted(cluster, "host1", attachment), "host1 is refused", 10)
+        file_system.thaw()
+        wait_for_promise(is_list_stored, "server0 stores the last list", 10)
 
 
 def test_revocations_are_signed_again_with_a_new_certificate(start_cluster):
