@@ -89,6 +89,17 @@ class SnapshotControlScenario : public Scenario {
     ASSERT_TRUE(world_.admin().FinishRestore());
   }
 
+  // server0 stops before it has sent the snapshot "only" to server1, which has rejoined.
+  void CrashOnlyHolder() {
+    EjectServer1();
+    ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
+    server1_.ClearFaults();
+    ASSERT_TRUE(world_.scheduler().RunUntil(
+        [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
+    server0_.Crash();
+    Write();
+  }
+
   bool IsCatalogSettled() {
     const pb::VolumeRecord& volume = GetVolume();
     const auto is_on_each_replica = [&](const pb::SnapshotRecord& snapshot) {
@@ -168,13 +179,7 @@ TEST_F(SnapshotControlScenario, PagesListEachSnapshotOnce) {
 }
 
 TEST_F(SnapshotControlScenario, OnlyCopyOnAReplacedReplicaIsBackfilledWhenItsServerReturns) {
-  EjectServer1();
-  ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
-  server1_.ClearFaults();
-  ASSERT_TRUE(world_.scheduler().RunUntil(
-      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
-  server0_.Crash();
-  Write();
+  ASSERT_NO_FATAL_FAILURE(CrashOnlyHolder());
   world_.RunFor(world_.config().control.rebuild_delay + 60s);
   ASSERT_EQ(GetVolume().layout().replicas_size(), 3);
   ASSERT_EQ(GetVolume().catalog().snapshots(0).holder_ids_size(), 1);
@@ -184,13 +189,7 @@ TEST_F(SnapshotControlScenario, OnlyCopyOnAReplacedReplicaIsBackfilledWhenItsSer
 }
 
 TEST_F(SnapshotControlScenario, OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServerReturns) {
-  EjectServer1();
-  ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
-  server1_.ClearFaults();
-  ASSERT_TRUE(world_.scheduler().RunUntil(
-      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
-  server0_.Crash();
-  Write();
+  ASSERT_NO_FATAL_FAILURE(CrashOnlyHolder());
   world_.RunFor(world_.config().control.rebuild_delay + 60s);
   DetachGuest();
   world_.ReplaceDisk(server1_, 0, {});  // Its rebuild needs the slot of server0's replica.
@@ -204,13 +203,7 @@ TEST_F(SnapshotControlScenario, OnlyCopyOutsideTheLayoutIsBackfilledWhenItsServe
 
 TEST_F(SnapshotControlScenario, OnlyCopyThatARestoreDoesNotListIsFoundWhenItsServerReturns) {
   const EtcdContent backup = world_.controller().etcd();
-  EjectServer1();
-  ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
-  server1_.ClearFaults();
-  ASSERT_TRUE(world_.scheduler().RunUntil(
-      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
-  server0_.Crash();
-  Write();
+  ASSERT_NO_FATAL_FAILURE(CrashOnlyHolder());
   world_.controller().RestoreEtcd(backup);
   ASSERT_TRUE(world_.WaitUntil([&] { return !GetVolume().removed_stale_replicas().empty(); }, 600s));
   ASSERT_FALSE(UsesSnapshots(GetVolume()));
@@ -220,13 +213,7 @@ TEST_F(SnapshotControlScenario, OnlyCopyThatARestoreDoesNotListIsFoundWhenItsSer
 
 // Release 3.0.0 forgot such a replica if its server started once without the disk.
 TEST_F(SnapshotControlScenario, OrphanWithTheOnlyCopyReturnsToItsVolume) {
-  EjectServer1();
-  ASSERT_EQ(TakeSnapshot("only"), absl::OkStatus());
-  server1_.ClearFaults();
-  ASSERT_TRUE(world_.scheduler().RunUntil(
-      [&] { return world_.GetCommittedRecord(kVolumeId).in_sync_replica_ids_size() == 2; }));
-  server0_.Crash();
-  Write();
+  ASSERT_NO_FATAL_FAILURE(CrashOnlyHolder());
   world_.RunFor(world_.config().control.rebuild_delay + 60s);
   world_.controller().UpdateVolume(kVolumeId, [](pb::VolumeRecord& volume, uint64_t unix_milliseconds) {
     RemoveStaleReplica(volume, volume.layout().replicas(0).replica_id(), unix_milliseconds);
