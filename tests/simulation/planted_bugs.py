@@ -63,7 +63,8 @@ PLANTED_BUGS = {
         "AdoptLaterMarks(*volume.mutable_membership(), {});",
     ),
     "stored_mark_ignored": Substitution(
-        "store/stored_mark.cc", "{DecodeMount(message.mount()), message.durable_sequence()}", "{}"
+        "store/stored_mark.cc",
+        "{DecodeMount(message.mount()), message.durable_sequence(), message.remapped_block_count()}", "{}"
     ),
     "transaction_without_comparison": Substitution(
         "controller/storage/transaction.cc",
@@ -204,7 +205,7 @@ PLANTED_BUGS = {
     ),
     "snapshot_ignores_failed_write": Substitution(
         "mirror/snapshots/snapshot_cutter.cc",
-        "replica->write_failure_count() != copy.write_failure_count", "false"
+        "replica->write_failure_count() == copy.write_failure_count", "true"
     ),
     "snapshot_ignores_pending_failure": Substitution(
         "mirror/snapshots/snapshot_cutter.cc",

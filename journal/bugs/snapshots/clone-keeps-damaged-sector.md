@@ -11,3 +11,6 @@
 **Cost.** The sector fails until that repair, and is lost if the snapshot is deleted before its other copy returns.
 
 **Test.** `ReadOfACloneRepairsItsSource` in tests/unit/mirror.
+
+**Open.** If the snapshot is deleted before its other copy returns, that copy is freed, and the clone loses the sector. No fix was tried: the deletion would have to wait until every clone has an intact replica.
+One case of `test_clone_gets_a_sector_that_only_the_absent_copy_has` is expected to fail.

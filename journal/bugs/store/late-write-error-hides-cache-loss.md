@@ -7,7 +7,12 @@ blocks read as `EIO`, in 3 of 4 runs. Nothing was lost with an immediate error. 
 
 **Cause.** `CacheLossDetectingDisk` learns of the loss from the write's completion. A flush that succeeds before that lets the store drop its blocks and retire the journal.
 
-**Fix.** None was tried. A flush could wait for the durable writes that are in flight when it completes, but one hung write would then stop all write-back. Alternatively, a late error could mark the ranges that were flushed
-since the write began as suspect.
+**Attempts.** Both were undone.
+
+| Option | Result |
+| --- | --- |
+| A flush waits for the durable writes that started before it | It fixes the bug, but `WrittenBlocksLeaveMemoryWithoutACheckpoint` then holds 64 MiB, against a limit of 10. |
+| The same, and the cache counts as lost after 1 s without a result (`experiments/flush_after_durable_writes`) | That test still fails, and `HoldLeavesTimeForTheTail` waits 2.013 s. |
+| A late error marks the ranges that were flushed since the write began as suspect | Not tried. |
 
 **Test.** `test_late_error_of_a_durable_write_loses_nothing`, expected to fail.
