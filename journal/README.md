@@ -27,8 +27,10 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Repairing a volume whose owner is down](owner-suspension.md)
 - [Which witness commits an ejection](ejection-witness.md)
 - [Telling a stalled replica from a slow one](stall-detector.md)
+- [Accumulating the detector's evidence](detector-evidence.md)
 - [Disk progress and probes](disk-probes.md)
 - [Detecting a disk that lost acknowledged writes](old-disks.md)
+- [Cases that no node can detect](undetectable-cases.md)
 - [Ordering resync copies against guest writes](resync-ordering.md)
 - [Hedging on nearly idle volumes](idle-hedging.md)
 - [Two connections per replica](connections.md)
@@ -38,6 +40,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Store layout: journal or in place](store-layout.md)
 - [Group commit, markers, marks and journal space](group-commit.md)
 - [Checksums of data and bad blocks](checksums.md)
+- [What a mount may decide on](mount-evidence.md)
 - [Writing overwrites once](write-once.md)
 - [Admitting writes while a checkpoint is slow](store-admission.md)
 - [Split blocks, block markers and the pace of checksum passes](split-blocks.md)
@@ -46,6 +49,8 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Snapshot layers in the store](snapshot-layers.md)
 - [Cutting, backfilling and reverting snapshots](snapshot-cuts.md)
 - [Snapshot records in the controller](snapshot-records.md)
+- [Orders for snapshots](snapshot-orders.md)
+- [Which replicas hold a snapshot](snapshot-copy-proof.md)
 - [Exporting snapshots and their changes](snapshot-exports.md)
 - [Snapshots of several volumes](snapshot-groups.md)
 - [Auditing the contents of snapshots](snapshot-audit.md)
@@ -74,6 +79,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [The base latency under pauses and after an overload](base-latency.md)
 - [A resync on a host without CPU time](host-cpu-resync.md)
 - [Repairing damaged data](damage-repair.md)
+- [Servers remember damage](known-damage.md)
 - [Status that tells the truth](status.md)
 - [The server's threads](server-threads.md)
 - [A server's CPU time and memory in a burst](server-cpu.md)
@@ -95,6 +101,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [Which QEMU may open which volume](guest-confinement.md)
 - [Drivers for OpenStack](openstack.md)
 - [Revoking replaced clients instead of waiting for them](client-fencing.md)
+- [Guards that refuse when they cannot check](client-guards.md)
 
 ## Control plane
 
@@ -107,6 +114,7 @@ In the mass freeze, three alternating runs gave `baseline` a longest write of 60
 - [An etcd that goes back in time](etcd-restore.md)
 - [Evidence that survives a restore](permanent-evidence.md)
 - [Confining hosts to their volumes](access-grants.md)
+- [Which security limits stay](security-limits.md)
 - [The local cluster](local-cluster.md)
 
 ## Testing and measuring

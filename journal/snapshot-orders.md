@@ -51,7 +51,7 @@ description delete the copies on other servers, and had no bound.
 ## Groups
 
 After a restore, the disks look the same in two histories: the group succeeded and one member was deleted, or the host died between the confirmations of two members. The remaining snapshot must be listed in the first, so it is in both.
-A commit mark on the servers only moves that window. Instead, the host confirms nothing until every member is sealed, so a frozen or unreachable server leaves no complete copy.
+A commit mark on the servers was thought only to move that window, which was [wrong](undetectable-cases.md); it is not built yet. The host confirms nothing until every member is sealed, so a frozen or unreachable server leaves no complete copy.
 Each cut names its group, and the leader renames the adopted members of all attempts but the last.
 
 ## Exports

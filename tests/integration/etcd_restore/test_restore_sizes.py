@@ -2,8 +2,8 @@
 
 from case_helpers import MIB, check_promise, known_bug
 from control_helpers import wait_for_control_plane
-from restore_helpers import (NEW_DATA, OLD_DATA, create_written_volume, restore_etcd, retry_command, save_snapshot,
-                             wait_for_recovery, write_volume)
+from restore_helpers import (NEW_DATA, OLD_DATA, create_written_volume, restore_etcd, retry_command,
+                             save_snapshot, wait_for_recovery, write_volume)
 
 
 @known_bug("the host has no signed proof of the new size", "vol0 has shrunk to 64 MiB")

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from case_helpers import known_bug, run_disabled_test
 from harness import CommandError, connect_nbd, wait_until
 
 VOLUMES = [f"vol{index}" for index in range(4)]
@@ -121,3 +122,9 @@ def test_group_is_all_or_nothing(cluster):
     assert list_snapshot_names(cluster) == expected_names
     cluster.run("snapshot", "create", "new", "unstalled", "vol0", "--wait")
     assert list_snapshot_names(cluster) == sorted([*expected_names, ("new", "unstalled"), ("new", "vol0")])
+
+
+@known_bug("a copy does not show whether its group was completed",
+           r"Expected: \(listed_member_count\) != \(1\), actual: 1 vs 1")
+def test_restore_lists_all_members_of_a_group_or_none():
+    run_disabled_test("policy_test", "SnapshotCatalogTest.DISABLED_RestoreListsAllMembersOfAGroupOrNone")

@@ -249,6 +249,23 @@ TEST_F(SnapshotCatalogTest, RestoreKeepsTheNameOnlyForTheLastAttemptOfAGroup) {
   EXPECT_THAT(ListNames(), ElementsAre("s1-0000000000000001"));
 }
 
+// The host has died between the confirmations of the two members.
+TEST_F(SnapshotCatalogTest, DISABLED_RestoreListsAllMembersOfAGroupOrNone) {
+  const pb::VolumeRecord stored = volume_;
+  int listed_member_count = 0;
+  for (const auto state : {pb::SnapshotCopy::CONFIRMED, pb::SnapshotCopy::SEALED}) {
+    volume_ = stored;
+    listings_.clear();
+    pb::SnapshotDescription member = DescribeCut(1);
+    member.set_group_request_id(9);
+    StoreCopy(1, member);
+    listings_[1].mutable_snapshots(0)->set_state(state);
+    VerifyRestoredVolume({1, 2});
+    listed_member_count += volume_.catalog().snapshots_size();
+  }
+  EXPECT_NE(listed_member_count, 1);
+}
+
 TEST_F(SnapshotCatalogTest, ReplicaThatARestoreHasMissedStillAddsItsSnapshots) {
   pb::SnapshotDescription second_cut = DescribeCut(1);
   second_cut.set_snapshot_id(8);
