@@ -40,6 +40,7 @@ Each file covers one bug: its finder, symptom, cause, fix and test. [Known issue
 
 - [A detach before the attach had committed left a clean volume unclean](mirror/abandoned-attach-leaves-volume-unclean.md)
 - [The host crashed when it cancelled a deferred read](mirror/cancelled-early-read-crash.md)
+- [Copies of one version of a reported mismatch are served (partly open)](mirror/copies-of-a-mismatch-served.md)
 - [A damaged sector stayed unreadable although a restarted peer had it](mirror/damage-beside-restarted-peer.md)
 - [Damage beyond the end of a volume stayed unreadable](mirror/damage-beyond-volume-end.md)
 - [A rebuild past a damaged sector could stop for good](mirror/deferred-target-read-never-resumed.md)

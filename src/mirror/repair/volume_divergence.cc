@@ -33,7 +33,7 @@ bool VolumeDivergence::HasUnresolvedMismatchIn(ByteRange range) const {
 bool VolumeDivergence::MayHoldOneVersion(ReplicaMask compared_mask) const {
   const ReplicaMask unprotected_mask =
       context_.replicas.GetMask([](const Replica& replica) { return replica.open_state.MayLackChecksums(); });
-  return std::popcount(compared_mask) < 2 || std::has_single_bit(compared_mask & unprotected_mask);
+  return std::popcount(unprotected_mask == 0 ? compared_mask : compared_mask & unprotected_mask) < 2;
 }
 
 void VolumeDivergence::RecordOverwrite(ByteRange range) {

@@ -36,7 +36,7 @@ class VolumeDivergence {
   // True if `range` has a part of the last scrub's mismatch that no guest of this mirror has overwritten.
   bool HasUnresolvedMismatchIn(ByteRange range) const;
   // True if the replicas of `compared_mask` do not resolve a mismatch by being equal. A rebuilt replica has
-  // checksums, so beside a single replica without them it may be a copy of that one's version.
+  // checksums, so while any replica lacks them, only two such replicas hold independent versions.
   bool MayHoldOneVersion(ReplicaMask compared_mask) const;
   void RecordOverwrite(ByteRange range);
   // Call it when a scrub has changed the layout's mismatched ranges.

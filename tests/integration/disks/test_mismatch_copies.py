@@ -40,7 +40,6 @@ def declare_server1_lost(cluster):
     wait_until(lambda: cluster.run(*arguments, check=False).returncode == 0, "server1 is declared lost")
 
 
-@known_bug("two rebuilt replicas that are equal resolve a mismatch", "a read returned corrupt data")
 def test_two_rebuilt_replicas_do_not_resolve_a_reported_mismatch(volume):
     cluster, uri = volume
     cluster.run("volume", "replicas", "vol0", "3")
