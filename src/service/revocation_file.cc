@@ -29,8 +29,9 @@ RevocationFile::RevocationFile(const std::filesystem::path& run_directory, const
     paths_.push_back(std::filesystem::path(state_directory) / file_name);
   for (const std::filesystem::path& path : paths_) {
     const absl::StatusOr<std::string> bytes = ReadFile(path);
-    if (bytes.ok() && revocations_.ParseFromString(*bytes)) break;
-    revocations_.Clear();
+    pb::Revocations stored;
+    if (bytes.ok() && stored.ParseFromString(*bytes) && stored.version() > revocations_.version())
+      revocations_ = std::move(stored);
   }
   ApplyRevocations(revocations_);
 }
