@@ -13,6 +13,15 @@
 **Not done.** The simulator stops at its first violation. So the waits of `HungWriteAfterTwoPausesIsEjectedInTime` and `OpenTakesSeveralSlowRoundTrips`, and the excess of
 `ReadsThroughManyLayersStayWithinBackgroundLimit`, are matched by kind but not bounded.
 
+**Two bounds came from one seed.** Changes of the store shifted the random stream, and two cases left their bounds. Over 80 seeds, the releases do not differ beyond the standard error, and 3.0.0 leaves the same bounds.
+Those bounds are now the worst figures of 3.0.0.
+
+| Mean (maximum) per request, at the highest load | 3.0.0 | 3.1.0 | Old bound |
+| --- | --- | --- | --- |
+| `work-two-disks`, messages | 2.48 ± 0.03 (3.10) | 2.51 ± 0.04 (3.45) | 3 |
+| `work-two-disks`, KiB of messages | 23.6 ± 0.3 (29.5) | 23.8 ± 0.4 (32.7) | 29 |
+| `work-cpu`, hedges | 0.021 ± 0.001 (0.06) | 0.020 ± 0.002 (0.07) | No rise |
+
 **Other seeds.** These tests were said to pass only with their committed seed. Each was run with an offset added to the seed of `World`:
 
 | Test | Failing seeds |
