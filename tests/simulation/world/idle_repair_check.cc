@@ -23,16 +23,16 @@ std::set<SnapshotId> ListSnapshotCopies(World& world, const pb::ReplicaLocation&
   return snapshot_ids;
 }
 
-// True if `replica` has a snapshot of which no other replica has a copy without damage. While its disk
-// does not answer, it may have any snapshot that the others have only with damage.
-bool MayHoldLastSnapshotCopy(World& world, const pb::VolumeRecord& volume,
-                             const pb::ReplicaLocation& replica) {
+// True if `replica` has a snapshot of which no other replica has a copy without damage. Unless
+// `is_readable`, it may have any snapshot that the others have only with damage.
+bool MayHoldLastSnapshotCopy(World& world, const pb::VolumeRecord& volume, const pb::ReplicaLocation& replica,
+                             bool is_readable) {
   std::set<SnapshotId> intact_ids;
   std::set<SnapshotId> damaged_ids;
   for (const pb::ReplicaLocation& peer : volume.layout().replicas()) {
     if (peer.replica_id() == replica.replica_id()) continue;
     intact_ids.merge(ListSnapshotCopies(world, peer, /*is_damaged=*/false));
-    damaged_ids.merge(ListSnapshotCopies(world, peer, /*is_damaged=*/true));
+    if (!is_readable) damaged_ids.merge(ListSnapshotCopies(world, peer, /*is_damaged=*/true));
   }
   return std::ranges::any_of(volume.catalog().snapshots(), [&](const pb::SnapshotRecord& snapshot) {
     return (IsSnapshotHolder(snapshot, replica) || damaged_ids.contains(snapshot.snapshot_id())) &&
@@ -50,10 +50,10 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
   const pb::ReplicaLocation replica = volume.layout().replicas(index);
   world.corruption().SetDeadDisk(MakeDiskSubject(replica.server(), replica.disk_index()));
   SimulatedServer& server = world.FindServer(replica.server());
-  server.SetDiskFault(
-      replica.disk_index(),
+  const DiskFault fault =
       random.DrawElement<DiskFault>({FailFault{}, FailFault{OperationFilter::kReads}, ReadOnlyFault{},
-                                     FreezeFault{}, FreezeFault{OperationFilter::kReads}}));
+                                     FreezeFault{}, FreezeFault{OperationFilter::kReads}});
+  server.SetDiskFault(replica.disk_index(), fault);
   server.ProbeDisks();
   const auto is_repaired = [&] {
     return FindReplica(volume, replica.replica_id()) == nullptr && world.IsSettled(volume_id);
@@ -65,7 +65,7 @@ void CheckIdleRepair(World& world, VolumeId volume_id) {
   const auto is_kept_for_snapshot = [&] {
     return !IsInSync(volume.membership(), replica.replica_id()) &&
            volume.membership().in_sync_replica_ids_size() == GetReplicaCount(volume.layout()) &&
-           MayHoldLastSnapshotCopy(world, volume, replica);
+           MayHoldLastSnapshotCopy(world, volume, replica, std::holds_alternative<ReadOnlyFault>(fault));
   };
   if (!world.WaitUntil(is_repaired, world.config().control.rebuild_delay + 180s) && !is_kept_for_snapshot())
     world.ReportViolation("not healed: an idle volume stays on a failed disk: " +
