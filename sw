@@ -182,8 +182,8 @@ run_tsan_stage() {
   # The other components are single-threaded.
   local -r tests=({dashboard,disk,host,load,runtime,server,service,vhost_user}_test)
   build_targets tsan "${tests[@]}"
-  # TSan cannot see the synchronization inside Debian's gRPC library, which these two suites call.
-  GTEST_FILTER='-RpcTest.*:HostServiceTest.*' run_ctest tsan \
+  # TSan cannot see the synchronization inside Debian's gRPC library, which these suites call.
+  GTEST_FILTER='-RpcTest.*:StalledCallTest.*:HostServiceTest.*' run_ctest tsan \
     --tests-regex "^($(IFS='|' && echo "${tests[*]}"))\$"
 }
 
