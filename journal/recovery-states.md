@@ -26,7 +26,7 @@ those of several local clusters can share the default directory, and would repor
 
 Every running node holds the same bytes in both runs. In the first, the volume must attach on A; in the second that is a stale read. A durable position would not help if the host is down too.
 The only safe rule distrusts the clean flag after each election in etcd, since the copy cannot name a later Raft term. A detached volume with one server down would then need
-`declare-lost --allow-data-loss` after any restart of etcd, which teaches operators to pass that flag. We did not build it. An attached volume is not at risk, since its attach needs every replica.
+`declare-lost --allow-data-loss` after any restart of etcd, which teaches operators to pass that flag. We did not build it. Outside quorum mode, an attached volume is not at risk, since its attach needs every replica.
 
 ## The order of one host's sessions
 

@@ -2,7 +2,9 @@
 
 In each table, every node that answers holds the same state in both histories, and waiting in the harmless one costs availability.
 [An old disk without a peer](bugs/mirror/recent-disk-copy-served.md), [a single copy of format 1](bugs/mirror/format-1-data-unverified.md#a-single-copy-a-limit) and
-[a copy of etcd's directories](recovery-states.md#a-copy-of-etcds-data-directories) have their histories elsewhere. The three tables below have had no independent check.
+[a copy of etcd's directories](recovery-states.md#a-copy-of-etcds-data-directories) have their histories elsewhere.
+
+An independent model tester checked the three tables below by reading. The histories are indistinguishable, but a wait would be safe in both, so each case is a choice for availability and no proof that a fix is impossible.
 
 ## An old disk with a later write
 
@@ -17,9 +19,11 @@ A journal has no gap if the server admitted write 2 first, as when write 1 waits
 | At the attach | A has write 2 and no gap. B lists write 1, and its disk is frozen. | The same |
 | Required | A is healthy and has every acknowledged write, so it serves. | Wait for B. |
 
+B lists the range of write 1, so only the reads of that range would have to wait. That fix is still to be tried.
+
 ## A list of servers or losses that most nodes vouch for
 
-Servers S1 to S3 keep running, but reach no controller from time T until the restore. The snapshot is from T, and S4 is down at the restore.
+Servers S1 to S3 and the old owner keep running, but reach no controller from time T until the restore, and that owner does not reach S4. The snapshot is from T, and S4 is down at the restore.
 
 | | Harmless | Harmful |
 | --- | --- | --- |
@@ -38,7 +42,7 @@ That is a choice for availability, and no promise of the brief forces it. Unless
 | At the takeover | A and etcd are as at T, and B is silent. | The same |
 | Required | Serve from A within 10 s. | Wait for B. |
 
-The operator has chosen the 10 s with the mode. With `trust_etcd_after_restart`, the histories are those of a copy of etcd's directories, and the default waits.
+With three in-sync replicas, the second survivor has the write. The operator has chosen the 10 s with the mode. `trust_etcd_after_restart` is such a choice too, and the default waits.
 
 ## An independent check of other arguments
 
