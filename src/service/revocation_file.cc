@@ -30,7 +30,7 @@ RevocationFile::RevocationFile(const std::filesystem::path& run_directory, const
   for (const std::filesystem::path& path : paths_) {
     const absl::StatusOr<std::string> bytes = ReadFile(path);
     pb::Revocations stored;
-    if (bytes.ok() && stored.ParseFromString(*bytes) && stored.version() > revocations_.version())
+    if (bytes.ok() && stored.ParseFromString(*bytes) && stored.version() >= revocations_.version())
       revocations_ = std::move(stored);
   }
   ApplyRevocations(revocations_);

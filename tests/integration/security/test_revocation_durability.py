@@ -86,8 +86,8 @@ def test_changes_before_and_after_a_restore_are_merged(start_cluster):
     assert set(subjects) == {first_key_id, second_key_id, "host2"}
 
 
-@pytest.mark.parametrize("keeps_empty_files", [False, True])
-def test_rebooted_servers_return_the_revocations(start_cluster, tmp_path, monkeypatch, keeps_empty_files):
+@pytest.mark.parametrize("kept_bytes", [None, 0, 7], ids=["removed", "empty", "only_version"])
+def test_rebooted_servers_return_the_revocations(start_cluster, tmp_path, monkeypatch, kept_bytes):
     monkeypatch.setenv("STATE_DIRECTORY", str(tmp_path))  # As systemd does for sidewinder-server.
     cluster = start_cluster(servers=2, hosts=1)
     save_snapshot(cluster)
@@ -95,9 +95,9 @@ def test_rebooted_servers_return_the_revocations(start_cluster, tmp_path, monkey
     subjects = list_revoked_subjects(cluster)
     wait_for_promise(lambda: len(list(tmp_path.glob("*.revocations"))) >= 2, "the servers store the list", 20)
     cluster.run("cluster", "stop", "server0", "server1", "host0")
-    if keeps_empty_files:  # A power loss can leave these if `run_directory` is on a disk.
+    if kept_bytes is not None:  # A power loss can truncate the file if `run_directory` is on a disk.
         for path in cluster.directory.glob("*/run/*.revocations"):
-            path.write_bytes(b"")
+            path.write_bytes(path.read_bytes()[:kept_bytes])
     else:
         for run_directory in cluster.directory.glob("*/run"):
             shutil.rmtree(run_directory)
