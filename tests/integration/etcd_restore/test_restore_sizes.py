@@ -6,7 +6,8 @@ from restore_helpers import (NEW_DATA, OLD_DATA, create_written_volume, restore_
                              save_snapshot, wait_for_recovery, write_volume)
 
 
-@known_bug("the host has no signed proof of the new size", "vol0 has shrunk to 64 MiB")
+@known_bug("a restore does not always adopt the size that the host knows", "vol0 has shrunk to 64 MiB",
+           is_race=True)
 def test_restore_keeps_a_resize_of_which_only_the_host_knows(start_cluster):
     def is_ejected():
         return any(replica["server"] == "server1" and replica["state"] != "in_sync"
