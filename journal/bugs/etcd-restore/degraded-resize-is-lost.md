@@ -9,4 +9,4 @@
 **Rejected.** Refusing to resize a degraded volume breaks what 3.0.0 documents, and fails a tenant's request during any outage. A label on a third server that has no replica would be a new kind of record, and two-server clusters have none. The resize is as durable as a write to the degraded volume, and the operator has accepted the loss. docs/guarantees.md lists the case.
 
 **Open for an attached volume.** An independent model tester showed that the two histories differ there, because the host knows the size. `test_restore_keeps_a_resize_of_which_only_the_host_knows` is a race: it lost the size
-in 16 of 40 runs, and a further 12 s did not bring it back. A restore accepts only a size that a controller has signed, so the host's grant is probably older than the resize in those runs. That was not traced, and no fix was tried.
+in 15 of 40 runs, and a further 12 s did not bring it back. A restore accepts only a size that a controller has signed. By reading, the host gets that grant with its next heartbeat, and the resize does not wait for it. No fix was tried.
