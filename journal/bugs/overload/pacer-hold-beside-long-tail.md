@@ -18,4 +18,4 @@
 the 1 s of a healthy source. The warm-up now lasts until that reply. With the same limit, 21 of 21 seeds pass, and 6 of 6 fail without the fix. The other case fails with 1 of those 21 seeds, at 2.07 s, which is not diagnosed.
 
 **Partly open.** The integration test failed in one of three full runs. In 40 concurrent runs of its workload, the longest wait exceeded 2 s in 2 of 20 with 3.0.0 (2.25 and 2.39 s), and in 4 of 20 with 3.1.0 (2.21 to 6.61 s).
-The other runs waited 1.2 to 1.4 s. The cause is unknown, and no fix was tried. The test keeps its workload and limit, and is marked as a race. It ends at the first wait of 2 s, so it does not bound the wait.
+The other runs waited 1.2 to 1.4 s. The cause is unknown, and no fix was tried. The test is unchanged and still required.

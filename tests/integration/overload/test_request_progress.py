@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from case_helpers import GIB, KIB, MIB, check_promise, known_bug, wait_for_promise, wait_for_request
+from case_helpers import GIB, KIB, MIB, check_promise, wait_for_promise, wait_for_request
 from harness import connect_nbd, wait_until
 
 
@@ -152,8 +152,6 @@ def test_resync_ends_under_a_deep_write_queue(volume, exit_stack):
 
 
 @pytest.mark.isolated
-@known_bug("a write can wait over 2 s during a resync to a slow target", "a write has waited 2 s",
-           is_race=True)
 def test_slow_resync_target_holds_no_write_past_the_bound(volume):
     cluster, uri = volume
     cluster.run("fault", "freeze", "server1", "--duration", "4s")
